@@ -1,0 +1,28 @@
+GOLANGCI_LINT_VERSION := v2.15.0
+GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+
+.PHONY: build test test-race lint generate
+
+build:
+	CGO_ENABLED=0 go build -o bin/cpstore ./cmd/cpstore
+
+test:
+	go test -timeout 45m ./...
+
+test-race:
+	go test -race -short -timeout 45m ./...
+
+lint:
+	go vet ./...
+	$(GOLANGCI_LINT) run
+
+# Requires protoc.
+generate:
+	for directory in $$(find internal -name '*.proto' -printf '%h\n' | sort -u); do \
+		protoc -I $$directory -I internal/protocol \
+			--plugin=protoc-gen-go=$$(go tool -n protoc-gen-go) \
+			--plugin=protoc-gen-go-vtproto=$$(go tool -n protoc-gen-go-vtproto) \
+			--go_out=$$directory --go_opt=paths=source_relative \
+			--go-vtproto_out=$$directory --go-vtproto_opt=paths=source_relative,features=marshal+unmarshal+size+clone+equal \
+			$$directory/*.proto || exit 1; \
+	done

@@ -1,0 +1,27 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Errorf returns an Error with a formatted message.
+func Errorf(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Is matches any Error with the same code, so that errors.Is works with sentinels.
+func (e *Error) Is(target error) bool {
+	other, ok := target.(*Error)
+	return ok && other.Code == e.Code
+}
+
+// GetCode returns the code of the first Error in err's chain, or Code_INTERNAL.
+func GetCode(err error) Code {
+	if protocolError, ok := errors.AsType[*Error](err); ok {
+		return protocolError.Code
+	}
+	return Code_INTERNAL
+}

@@ -1,0 +1,49 @@
+package protocol
+
+import (
+	"regexp"
+	"unicode/utf8"
+)
+
+// Limits that clients and servers both enforce.
+const (
+	MaxKeyBytes    = 1024
+	MaxObjectBytes = 1 << 40
+	// MaxFragmentBytes bounds a stripe to k times this size.
+	MaxFragmentBytes = 4 << 20
+	// MaxStripeFragments bounds k+m.
+	MaxStripeFragments = 32
+	MaxInlineBytes     = 16 << 10
+	// MaxAttributesBytes bounds encoded Attributes, and encoded Tags.
+	MaxAttributesBytes = 16 << 10
+	MaxETagBytes       = 128
+	MaxPartCount       = 10_000
+	MaxListEntries     = 1000
+	MaxLookupStripes   = 256
+	// MaxBatchFragments bounds the fragment IDs in one request.
+	MaxBatchFragments = 8192
+)
+
+var bucketNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
+
+// ValidateKey checks that key is 1 to MaxKeyBytes bytes of UTF-8.
+func ValidateKey(key string) error {
+	switch {
+	case key == "":
+		return Errorf(Code_INVALID_ARGUMENT, "key is empty")
+	case len(key) > MaxKeyBytes:
+		return Errorf(Code_INVALID_ARGUMENT, "key has %d bytes, the limit is %d", len(key), MaxKeyBytes)
+	case !utf8.ValidString(key):
+		return Errorf(Code_INVALID_ARGUMENT, "key %q is not valid UTF-8", key)
+	}
+	return nil
+}
+
+// ValidateBucketName checks the characters and the length of a bucket name.
+func ValidateBucketName(name string) error {
+	if !bucketNamePattern.MatchString(name) {
+		return Errorf(Code_INVALID_ARGUMENT,
+			"bucket name %.80q must have 3 to 63 lowercase letters, digits, dots and hyphens, and begin and end with a letter or digit", name)
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package protocol
+
+import (
+	"encoding/hex"
+	"slices"
+)
+
+// FragmentSize returns the length of each fragment. The last data fragments are zero-padded to it.
+func (s *Stripe) FragmentSize() int {
+	return (int(s.Size) + int(s.DataFragmentCount) - 1) / int(s.DataFragmentCount)
+}
+
+// FragmentID returns the ID under which a fragment of a valid stripe is stored now.
+func (s *Stripe) FragmentID(fragmentIndex int) FragmentID {
+	for _, replacement := range s.Replacements {
+		if int(replacement.FragmentIndex) == fragmentIndex {
+			return NewFragmentID(AttemptID(replacement.AttemptId), fragmentIndex)
+		}
+	}
+	return NewFragmentID(AttemptID(s.AttemptId), fragmentIndex)
+}
+
+// Validate checks a stripe's structure. The other Stripe methods require it.
+func (s *Stripe) Validate() error {
+	if _, err := ParseAttemptID(s.GetAttemptId()); err != nil {
+		return err
+	}
+	fragmentCount := len(s.DiskIds)
+	if s.DataFragmentCount == 0 || int(s.DataFragmentCount) > fragmentCount || fragmentCount > MaxStripeFragments || len(s.Checksums) != fragmentCount {
+		return Errorf(Code_INVALID_ARGUMENT, "stripe has data_fragment_count %d, %d disks and %d checksums", s.DataFragmentCount, fragmentCount, len(s.Checksums))
+	}
+	if s.Size == 0 || s.FragmentSize() > MaxFragmentBytes || s.Offset > MaxObjectBytes {
+		return Errorf(Code_INVALID_ARGUMENT, "stripe has size %d at offset %d with data_fragment_count %d", s.Size, s.Offset, s.DataFragmentCount)
+	}
+	for index, diskID := range s.DiskIds {
+		if diskID == 0 || slices.Contains(s.DiskIds[:index], diskID) {
+			return Errorf(Code_INVALID_ARGUMENT, "stripe has disk IDs %v, expected distinct positive values", s.DiskIds)
+		}
+	}
+	for _, replacement := range s.Replacements {
+		if int(replacement.FragmentIndex) >= fragmentCount || len(replacement.AttemptId) != AttemptIDSize {
+			return Errorf(Code_INVALID_ARGUMENT, "stripe has an invalid replacement for fragment %d", replacement.FragmentIndex)
+		}
+	}
+	return nil
+}
+
+// ComputeETag returns the stored ETag or, for a natively written object, one
+// with a suffix that stops S3 tools from comparing it with an MD5.
+func (o *Object) ComputeETag() string {
+	if o.Etag != "" {
+		return o.Etag
+	}
+	return hex.EncodeToString(o.Checksum) + "-1"
+}
