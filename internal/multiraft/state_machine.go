@@ -1,0 +1,40 @@
+// Package multiraft runs many Raft groups in one process. The groups share one
+// log, one Pebble database and one message batch per peer. The formats are
+// specified in docs/formats/raft.md.
+package multiraft
+
+import (
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// StateMachine is the replicated state of one group. Its methods are never
+// called concurrently for one group.
+type StateMachine interface {
+	// Load reads cached state, at start and again after a snapshot was installed.
+	Load(reader pebble.Reader) error
+	// Apply executes a committed entry. It reads and writes only through batch,
+	// which is indexed and may be shared with other groups, and only under the
+	// group's KeyPrefix. It must not modify data. An error stops the host.
+	Apply(batch *pebble.Batch, index uint64, data []byte) (result any, err error)
+	// Publish is called once the writes of the preceding Apply calls are readable
+	// in the database, before their results are delivered and before reads at
+	// their indexes are released.
+	Publish()
+}
+
+// The byte after the group ID in a database key.
+const (
+	keyTagAppliedState = iota
+	keyTagStateMachine
+	keyTagEnd
+)
+
+// KeyPrefix returns the prefix of every key that a group's state machine owns.
+// Its last byte is below 0xff, so incrementing that byte gives the upper bound.
+func KeyPrefix(groupID uint32) []byte { return makeGroupKey(groupID, keyTagStateMachine) }
+
+func makeGroupKey(groupID uint32, tag byte) []byte {
+	return append(binary.BigEndian.AppendUint32(make([]byte, 0, 5), groupID), tag)
+}
