@@ -1,0 +1,77 @@
+// Package buffer pools payload memory by size class.
+package buffer
+
+import (
+	"math/bits"
+	"sync"
+)
+
+// Each power of two is split into four classes, which wastes at most a fifth of a buffer.
+const (
+	minSizeBits  = 9
+	maxSizeBits  = 26
+	subclassBits = 2
+	classCount   = (maxSizeBits-minSizeBits)<<subclassBits + 1
+)
+
+var pools [classCount]sync.Pool
+
+// Buffer is pooled memory with one owner.
+type Buffer struct {
+	// Bytes may be resliced freely. It is nil after Release.
+	Bytes []byte
+
+	storage    []byte
+	isReleased bool
+}
+
+// Get returns a buffer whose Bytes has length size and arbitrary contents.
+func Get(size int) *Buffer {
+	if size > 1<<maxSizeBits {
+		return Wrap(make([]byte, size))
+	}
+	classIndex, capacity := findClass(size)
+	b, _ := pools[classIndex].Get().(*Buffer)
+	if b == nil {
+		b = &Buffer{storage: make([]byte, capacity)}
+	}
+	b.Bytes, b.isReleased = b.storage[:size], false
+	return b
+}
+
+// Wrap returns an unpooled buffer that refers to data.
+func Wrap(data []byte) *Buffer { return &Buffer{Bytes: data} }
+
+// GetBytes returns Bytes, or nil for a nil buffer.
+func (b *Buffer) GetBytes() []byte {
+	if b == nil {
+		return nil
+	}
+	return b.Bytes
+}
+
+// Release recycles the buffer. Neither it nor its bytes may be used afterwards. A nil buffer is ignored.
+func (b *Buffer) Release() {
+	if b == nil {
+		return
+	}
+	if b.isReleased {
+		panic("buffer: released twice")
+	}
+	b.Bytes, b.isReleased = nil, true
+	if b.storage != nil {
+		classIndex, _ := findClass(len(b.storage))
+		pools[classIndex].Put(b)
+	}
+}
+
+// findClass returns the smallest class that holds size bytes.
+func findClass(size int) (classIndex, capacity int) {
+	if size <= 1<<minSizeBits {
+		return 0, 1 << minSizeBits
+	}
+	exponent := bits.Len(uint(size-1)) - 1
+	stepBits := exponent - subclassBits
+	stepCount := (size-1)>>stepBits + 1
+	return (exponent-minSizeBits)<<subclassBits + stepCount - 1<<subclassBits, stepCount << stepBits
+}

@@ -1,0 +1,151 @@
+// Package clustermap provides an immutable, indexed view of a cluster map. It performs no I/O.
+package clustermap
+
+import "github.com/curlew-genomics/cpstore/internal/protocol"
+
+// View is the cluster map at one epoch. Views share their records and slices, so callers must modify neither.
+//
+// Lookups return nil for an absent record, and lists are sorted by ID. Lists and lookups by ID include
+// tombstones: removed nodes and disks, deleted buckets and revoked keys. Lookups by name do not.
+type View struct {
+	epoch     uint64
+	settings  *protocol.Settings
+	nodes     table[uint32, *protocol.Node]
+	disks     table[uint32, *protocol.Disk]
+	groups    table[uint32, *protocol.Group]
+	buckets   table[uint32, *protocol.Bucket]
+	keys      table[string, *protocol.AccessKey]
+	nodeIDs   map[string]uint32
+	bucketIDs map[string]uint32
+}
+
+// New indexes a complete map and retains its records.
+func New(clusterMap *protocol.ClusterMap) *View { return new(View).merge(clusterMap) }
+
+// Apply returns the view after a delta or a complete map, whose records it retains. It returns v if delta
+// is not newer, and STALE_MAP if delta starts after v's epoch. v may be nil.
+func (v *View) Apply(delta *protocol.ClusterMap) (*View, error) {
+	switch {
+	case delta.GetEpoch() <= v.Epoch():
+		return v, nil
+	case delta.BaseEpoch == 0:
+		return New(delta), nil
+	case delta.BaseEpoch > v.Epoch():
+		return nil, protocol.Errorf(protocol.Code_STALE_MAP, "cluster map delta has base_epoch %d, above the known epoch %d", delta.BaseEpoch, v.Epoch())
+	}
+	return v.merge(delta), nil
+}
+
+func (v *View) merge(delta *protocol.ClusterMap) *View {
+	next := &View{
+		epoch:     delta.Epoch,
+		settings:  v.settings,
+		nodes:     v.nodes.update(delta.Nodes, v.epoch),
+		disks:     v.disks.update(delta.Disks, v.epoch),
+		groups:    v.groups.update(delta.Groups, v.epoch),
+		buckets:   v.buckets.update(delta.Buckets, v.epoch),
+		keys:      v.keys.update(delta.Keys, v.epoch),
+		nodeIDs:   indexNames(v.nodeIDs, delta.Nodes),
+		bucketIDs: indexNames(v.bucketIDs, delta.Buckets),
+	}
+	if delta.Settings != nil {
+		next.settings = delta.Settings
+	}
+	return next
+}
+
+// Delta returns the records that changed after afterEpoch, secrets included; 0 gives the complete map.
+// The caller owns the message and its slices, but not the records.
+func (v *View) Delta(afterEpoch uint64) *protocol.ClusterMap {
+	delta := &protocol.ClusterMap{
+		Epoch:     v.epoch,
+		BaseEpoch: afterEpoch,
+		Nodes:     v.nodes.listChanges(afterEpoch),
+		Disks:     v.disks.listChanges(afterEpoch),
+		Groups:    v.groups.listChanges(afterEpoch),
+		Buckets:   v.buckets.listChanges(afterEpoch),
+		Keys:      v.keys.listChanges(afterEpoch),
+	}
+	if afterEpoch == 0 || v.settings.GetEpoch() > afterEpoch {
+		delta.Settings = v.settings
+	}
+	return delta
+}
+
+// Epoch returns the map's epoch, or 0 for a nil view.
+func (v *View) Epoch() uint64 {
+	if v == nil {
+		return 0
+	}
+	return v.epoch
+}
+
+// Settings returns the cluster's settings.
+func (v *View) Settings() *protocol.Settings { return v.settings }
+
+// Node returns the node with the given ID.
+func (v *View) Node(id uint32) *protocol.Node {
+	// IDs are normally consecutive, which makes the search unnecessary. Disk, Group and Bucket do the same.
+	if records := v.nodes.records; int(id-1) < len(records) && records[id-1].Id == id {
+		return records[id-1]
+	}
+	return v.nodes.get(id)
+}
+
+// NodeByName returns the node with the given name, unless it is removed.
+func (v *View) NodeByName(name string) *protocol.Node {
+	if node := v.Node(v.nodeIDs[name]); node != nil && node.Name == name && node.State != protocol.State_STATE_REMOVED {
+		return node
+	}
+	return nil
+}
+
+// Nodes returns every node.
+func (v *View) Nodes() []*protocol.Node { return v.nodes.records }
+
+// Disk returns the disk with the given ID.
+func (v *View) Disk(id uint32) *protocol.Disk {
+	if records := v.disks.records; int(id-1) < len(records) && records[id-1].Id == id {
+		return records[id-1]
+	}
+	return v.disks.get(id)
+}
+
+// Disks returns every disk.
+func (v *View) Disks() []*protocol.Disk { return v.disks.records }
+
+// Group returns a shard's placement, or that of protocol.ControlGroupID.
+func (v *View) Group(id uint32) *protocol.Group {
+	if records := v.groups.records; int(id) < len(records) && records[id].Id == id {
+		return records[id]
+	}
+	return v.groups.get(id)
+}
+
+// Groups returns every shard's placement, followed by the control group's.
+func (v *View) Groups() []*protocol.Group { return v.groups.records }
+
+// Bucket returns the bucket with the given ID, even if it is deleted.
+func (v *View) Bucket(id uint32) *protocol.Bucket {
+	if records := v.buckets.records; int(id-1) < len(records) && records[id-1].Id == id {
+		return records[id-1]
+	}
+	return v.buckets.get(id)
+}
+
+// BucketByName returns the bucket with the given name, unless it is deleted.
+func (v *View) BucketByName(name string) *protocol.Bucket {
+	if bucket := v.Bucket(v.bucketIDs[name]); bucket != nil && !bucket.IsDeleted {
+		return bucket
+	}
+	return nil
+}
+
+// Buckets returns every bucket, deleted ones included.
+func (v *View) Buckets() []*protocol.Bucket { return v.buckets.records }
+
+// Key returns the access key with the given ID, even if it is revoked.
+func (v *View) Key(id string) *protocol.AccessKey { return v.keys.get(id) }
+
+// Keys returns every access key, revoked ones included.
+func (v *View) Keys() []*protocol.AccessKey { return v.keys.records }
