@@ -411,7 +411,9 @@ type Node struct {
 	// Heartbeats have stopped. A hint for placement and routing, never evidence of loss.
 	IsDown bool `protobuf:"varint,9,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
 	// Metadata servers: random identity of the data directory's contents.
-	StoreId       uint64 `protobuf:"fixed64,10,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	StoreId uint64 `protobuf:"fixed64,10,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// RegisterNodeRequest.start_id of the latest registration.
+	StartId       uint64 `protobuf:"fixed64,11,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +514,13 @@ func (x *Node) GetIsDown() bool {
 func (x *Node) GetStoreId() uint64 {
 	if x != nil {
 		return x.StoreId
+	}
+	return 0
+}
+
+func (x *Node) GetStartId() uint64 {
+	if x != nil {
+		return x.StartId
 	}
 	return 0
 }
@@ -716,7 +725,8 @@ func (x *Group) GetPreferredLeaderNodeId() uint32 {
 
 type Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The Raft ID: the node ID in the upper 32 bits. Never reused within a group.
+	// The Raft ID: the node ID in the upper 32 bits. Never reused within a group: the lower
+	// 32 bits are the epoch at which the replica was added.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Only the store with this ID may host the replica.
 	StoreId uint64 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -1189,7 +1199,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x12inline_limit_bytes\x18\f \x01(\rR\x10inlineLimitBytes\x12,\n" +
 	"\x12min_fragment_bytes\x18\r \x01(\rR\x10minFragmentBytes\x125\n" +
 	"\x17repair_bytes_per_second\x18\x0e \x01(\x04R\x14repairBytesPerSecond\x123\n" +
-	"\x16scrub_bytes_per_second\x18\x0f \x01(\x04R\x13scrubBytesPerSecond\"\x85\x02\n" +
+	"\x16scrub_bytes_per_second\x18\x0f \x01(\x04R\x13scrubBytesPerSecond\"\xa0\x02\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -1201,7 +1211,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\x0e2\x0e.cpstore.StateR\x05state\x12\x17\n" +
 	"\ais_down\x18\t \x01(\bR\x06isDown\x12\x19\n" +
 	"\bstore_id\x18\n" +
-	" \x01(\x06R\astoreId\"\xc1\x02\n" +
+	" \x01(\x06R\astoreId\x12\x19\n" +
+	"\bstart_id\x18\v \x01(\x06R\astartId\"\xc1\x02\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x17\n" +

@@ -120,6 +120,7 @@ func (m *Node) CloneVT() *Node {
 	r.State = m.State
 	r.IsDown = m.IsDown
 	r.StoreId = m.StoreId
+	r.StartId = m.StartId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -522,6 +523,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.StoreId != that.StoreId {
+		return false
+	}
+	if this.StartId != that.StartId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1066,6 +1070,12 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StartId))
+		i--
+		dAtA[i] = 0x59
 	}
 	if m.StoreId != 0 {
 		i -= 8
@@ -1831,6 +1841,9 @@ func (m *Node) SizeVT() (n int) {
 		n += 2
 	}
 	if m.StoreId != 0 {
+		n += 9
+	}
+	if m.StartId != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -2949,6 +2962,16 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.StoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartId", wireType)
+			}
+			m.StartId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

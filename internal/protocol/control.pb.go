@@ -72,10 +72,13 @@ type RegisterNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Disks []*Disk                `protobuf:"bytes,2,rep,name=disks,proto3" json:"disks,omitempty"`
-	// Random for each start of the process; makes a retry idempotent.
-	StartId       uint64 `protobuf:"fixed64,3,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Random for each registration; makes a retry idempotent.
+	StartId uint64 `protobuf:"fixed64,3,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	// The request takes effect only if this equals Node.start_id, so a delayed
+	// request of an earlier process cannot undo a later registration.
+	PreviousStartId uint64 `protobuf:"fixed64,4,opt,name=previous_start_id,json=previousStartId,proto3" json:"previous_start_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RegisterNodeRequest) Reset() {
@@ -129,12 +132,22 @@ func (x *RegisterNodeRequest) GetStartId() uint64 {
 	return 0
 }
 
+func (x *RegisterNodeRequest) GetPreviousStartId() uint64 {
+	if x != nil {
+		return x.PreviousStartId
+	}
+	return 0
+}
+
 type RegisterNodeResponse struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// In the order of the request's disks.
-	DiskIds       []uint32 `protobuf:"varint,2,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
-	Epoch         uint64   `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if previous_start_id did not match.
+	NodeId uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// In the order of the request's disks; 0 for a disk whose store_id is 0.
+	DiskIds []uint32 `protobuf:"varint,2,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	Epoch   uint64   `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The present Node.start_id.
+	StartId       uint64 `protobuf:"fixed64,4,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +199,13 @@ func (x *RegisterNodeResponse) GetDiskIds() []uint32 {
 func (x *RegisterNodeResponse) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RegisterNodeResponse) GetStartId() uint64 {
+	if x != nil {
+		return x.StartId
 	}
 	return 0
 }
@@ -657,10 +677,13 @@ func (x *Activity) GetLookupLatencyCounts() []uint64 {
 }
 
 type CreateBucketRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	IsWriteOnce   bool                   `protobuf:"varint,2,opt,name=is_write_once,json=isWriteOnce,proto3" json:"is_write_once,omitempty"`
-	RequestId     []byte                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	IsWriteOnce bool                   `protobuf:"varint,2,opt,name=is_write_once,json=isWriteOnce,proto3" json:"is_write_once,omitempty"`
+	RequestId   []byte                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Optional: the epoch of a map read after the caller's operation began. A bucket
+	// of this name that was deleted later counts as existing, which stops a delayed duplicate.
+	KnownEpoch    uint64 `protobuf:"varint,4,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -716,9 +739,18 @@ func (x *CreateBucketRequest) GetRequestId() []byte {
 	return nil
 }
 
+func (x *CreateBucketRequest) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
 type DeleteBucketRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BucketId      uint32                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BucketId uint32                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	// Optional, as in CreateBucketRequest. A deletion that was refused later is not started again.
+	KnownEpoch    uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,6 +788,13 @@ func (*DeleteBucketRequest) Descriptor() ([]byte, []int) {
 func (x *DeleteBucketRequest) GetBucketId() uint32 {
 	if x != nil {
 		return x.BucketId
+	}
+	return 0
+}
+
+func (x *DeleteBucketRequest) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
 	}
 	return 0
 }
@@ -937,7 +976,8 @@ func (x *DrainDiskRequest) GetDiskId() uint32 {
 	return 0
 }
 
-// UpdateSettingsRequest replaces the settings; it fails if a fixed one differs.
+// UpdateSettingsRequest replaces the settings; it fails if a fixed one differs,
+// or if settings.epoch is not that of the present settings.
 type UpdateSettingsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Settings      *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -990,8 +1030,10 @@ type ClusterStatus struct {
 	Groups []*GroupStatus `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Groups with a replica that is down or not yet a caught-up voter.
 	UnderReplicatedShardCount uint32 `protobuf:"varint,4,opt,name=under_replicated_shard_count,json=underReplicatedShardCount,proto3" json:"under_replicated_shard_count,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// Oldest first. Held in the control leader's memory, so a new leader starts without it.
+	History       []*ActivitySample `protobuf:"bytes,5,rep,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -1052,19 +1094,147 @@ func (x *ClusterStatus) GetUnderReplicatedShardCount() uint32 {
 	return 0
 }
 
+func (x *ClusterStatus) GetHistory() []*ActivitySample {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// ActivitySample describes the cluster during one sampling interval.
+type ActivitySample struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	UnixMs           int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	CommitsPerSecond float64                `protobuf:"fixed64,2,opt,name=commits_per_second,json=commitsPerSecond,proto3" json:"commits_per_second,omitempty"`
+	LookupsPerSecond float64                `protobuf:"fixed64,3,opt,name=lookups_per_second,json=lookupsPerSecond,proto3" json:"lookups_per_second,omitempty"`
+	// Upper bounds of histogram buckets; 0 without requests.
+	CommitP50Us             uint64  `protobuf:"varint,4,opt,name=commit_p50_us,json=commitP50Us,proto3" json:"commit_p50_us,omitempty"`
+	CommitP99Us             uint64  `protobuf:"varint,5,opt,name=commit_p99_us,json=commitP99Us,proto3" json:"commit_p99_us,omitempty"`
+	LookupP50Us             uint64  `protobuf:"varint,6,opt,name=lookup_p50_us,json=lookupP50Us,proto3" json:"lookup_p50_us,omitempty"`
+	LookupP99Us             uint64  `protobuf:"varint,7,opt,name=lookup_p99_us,json=lookupP99Us,proto3" json:"lookup_p99_us,omitempty"`
+	RepairedBytesPerSecond  float64 `protobuf:"fixed64,8,opt,name=repaired_bytes_per_second,json=repairedBytesPerSecond,proto3" json:"repaired_bytes_per_second,omitempty"`
+	ReclaimedBytesPerSecond float64 `protobuf:"fixed64,9,opt,name=reclaimed_bytes_per_second,json=reclaimedBytesPerSecond,proto3" json:"reclaimed_bytes_per_second,omitempty"`
+	DegradedStripeCount     uint64  `protobuf:"varint,10,opt,name=degraded_stripe_count,json=degradedStripeCount,proto3" json:"degraded_stripe_count,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
+}
+
+func (x *ActivitySample) Reset() {
+	*x = ActivitySample{}
+	mi := &file_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivitySample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivitySample) ProtoMessage() {}
+
+func (x *ActivitySample) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivitySample.ProtoReflect.Descriptor instead.
+func (*ActivitySample) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ActivitySample) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *ActivitySample) GetCommitsPerSecond() float64 {
+	if x != nil {
+		return x.CommitsPerSecond
+	}
+	return 0
+}
+
+func (x *ActivitySample) GetLookupsPerSecond() float64 {
+	if x != nil {
+		return x.LookupsPerSecond
+	}
+	return 0
+}
+
+func (x *ActivitySample) GetCommitP50Us() uint64 {
+	if x != nil {
+		return x.CommitP50Us
+	}
+	return 0
+}
+
+func (x *ActivitySample) GetCommitP99Us() uint64 {
+	if x != nil {
+		return x.CommitP99Us
+	}
+	return 0
+}
+
+func (x *ActivitySample) GetLookupP50Us() uint64 {
+	if x != nil {
+		return x.LookupP50Us
+	}
+	return 0
+}
+
+func (x *ActivitySample) GetLookupP99Us() uint64 {
+	if x != nil {
+		return x.LookupP99Us
+	}
+	return 0
+}
+
+func (x *ActivitySample) GetRepairedBytesPerSecond() float64 {
+	if x != nil {
+		return x.RepairedBytesPerSecond
+	}
+	return 0
+}
+
+func (x *ActivitySample) GetReclaimedBytesPerSecond() float64 {
+	if x != nil {
+		return x.ReclaimedBytesPerSecond
+	}
+	return 0
+}
+
+func (x *ActivitySample) GetDegradedStripeCount() uint64 {
+	if x != nil {
+		return x.DegradedStripeCount
+	}
+	return 0
+}
+
 type NodeStatus struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	NodeId         uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	HeartbeatAgeMs uint64                 `protobuf:"varint,2,opt,name=heartbeat_age_ms,json=heartbeatAgeMs,proto3" json:"heartbeat_age_ms,omitempty"`
-	Disks          []*DiskReport          `protobuf:"bytes,3,rep,name=disks,proto3" json:"disks,omitempty"`
-	Activity       *Activity              `protobuf:"bytes,4,opt,name=activity,proto3" json:"activity,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// At most the time since the control leader was elected.
+	HeartbeatAgeMs uint64        `protobuf:"varint,2,opt,name=heartbeat_age_ms,json=heartbeatAgeMs,proto3" json:"heartbeat_age_ms,omitempty"`
+	Disks          []*DiskReport `protobuf:"bytes,3,rep,name=disks,proto3" json:"disks,omitempty"`
+	Activity       *Activity     `protobuf:"bytes,4,opt,name=activity,proto3" json:"activity,omitempty"`
+	// Node.is_down, or a metadata server that did not answer for this status.
+	IsDown        bool `protobuf:"varint,5,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1246,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1259,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeStatus) GetNodeId() uint32 {
@@ -1120,6 +1290,13 @@ func (x *NodeStatus) GetActivity() *Activity {
 	return nil
 }
 
+func (x *NodeStatus) GetIsDown() bool {
+	if x != nil {
+		return x.IsDown
+	}
+	return false
+}
+
 type GroupStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -1133,7 +1310,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1322,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1335,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GroupStatus) GetGroupId() uint32 {
@@ -1198,7 +1375,7 @@ type GetWitnessRequest struct {
 
 func (x *GetWitnessRequest) Reset() {
 	*x = GetWitnessRequest{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1387,7 @@ func (x *GetWitnessRequest) String() string {
 func (*GetWitnessRequest) ProtoMessage() {}
 
 func (x *GetWitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1400,7 @@ func (x *GetWitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWitnessRequest.ProtoReflect.Descriptor instead.
 func (*GetWitnessRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetWitnessRequest) GetStoreId() uint64 {
@@ -1243,7 +1420,7 @@ type GetWitnessResponse struct {
 
 func (x *GetWitnessResponse) Reset() {
 	*x = GetWitnessResponse{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1432,7 @@ func (x *GetWitnessResponse) String() string {
 func (*GetWitnessResponse) ProtoMessage() {}
 
 func (x *GetWitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1445,7 @@ func (x *GetWitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWitnessResponse.ProtoReflect.Descriptor instead.
 func (*GetWitnessResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetWitnessResponse) GetCount() uint64 {
@@ -1284,15 +1461,17 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\acpstore\x1a\x11cluster_map.proto\x1a\frepair.proto\"!\n" +
 	"\tMapChange\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"x\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xa4\x01\n" +
 	"\x13RegisterNodeRequest\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.cpstore.NodeR\x04node\x12#\n" +
 	"\x05disks\x18\x02 \x03(\v2\r.cpstore.DiskR\x05disks\x12\x19\n" +
-	"\bstart_id\x18\x03 \x01(\x06R\astartId\"`\n" +
+	"\bstart_id\x18\x03 \x01(\x06R\astartId\x12*\n" +
+	"\x11previous_start_id\x18\x04 \x01(\x06R\x0fpreviousStartId\"{\n" +
 	"\x14RegisterNodeResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x19\n" +
 	"\bdisk_ids\x18\x02 \x03(\rR\adiskIds\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"<\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x19\n" +
+	"\bstart_id\x18\x04 \x01(\x06R\astartId\"<\n" +
 	"\tSyncCount\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"\xe6\x01\n" +
@@ -1334,14 +1513,18 @@ const file_control_proto_rawDesc = "" +
 	"\fcommit_count\x18\x01 \x01(\x04R\vcommitCount\x12!\n" +
 	"\flookup_count\x18\x02 \x01(\x04R\vlookupCount\x122\n" +
 	"\x15commit_latency_counts\x18\x03 \x03(\x04R\x13commitLatencyCounts\x122\n" +
-	"\x15lookup_latency_counts\x18\x04 \x03(\x04R\x13lookupLatencyCounts\"l\n" +
+	"\x15lookup_latency_counts\x18\x04 \x03(\x04R\x13lookupLatencyCounts\"\x8d\x01\n" +
 	"\x13CreateBucketRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\ris_write_once\x18\x02 \x01(\bR\visWriteOnce\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\fR\trequestId\"2\n" +
+	"request_id\x18\x03 \x01(\fR\trequestId\x12\x1f\n" +
+	"\vknown_epoch\x18\x04 \x01(\x04R\n" +
+	"knownEpoch\"S\n" +
 	"\x13DeleteBucketRequest\x12\x1b\n" +
-	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\"8\n" +
+	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
+	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
+	"knownEpoch\"8\n" +
 	"\x10CreateKeyRequest\x12$\n" +
 	"\x03key\x18\x01 \x01(\v2\x12.cpstore.AccessKeyR\x03key\"\"\n" +
 	"\x10RevokeKeyRequest\x12\x0e\n" +
@@ -1351,18 +1534,32 @@ const file_control_proto_rawDesc = "" +
 	"\x10DrainDiskRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\"F\n" +
 	"\x15UpdateSettingsRequest\x12-\n" +
-	"\bsettings\x18\x01 \x01(\v2\x11.cpstore.SettingsR\bsettings\"\xd0\x01\n" +
+	"\bsettings\x18\x01 \x01(\v2\x11.cpstore.SettingsR\bsettings\"\x83\x02\n" +
 	"\rClusterStatus\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.cpstore.ClusterMapR\x03map\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.cpstore.NodeStatusR\x05nodes\x12,\n" +
 	"\x06groups\x18\x03 \x03(\v2\x14.cpstore.GroupStatusR\x06groups\x12?\n" +
-	"\x1cunder_replicated_shard_count\x18\x04 \x01(\rR\x19underReplicatedShardCount\"\xa9\x01\n" +
+	"\x1cunder_replicated_shard_count\x18\x04 \x01(\rR\x19underReplicatedShardCount\x121\n" +
+	"\ahistory\x18\x05 \x03(\v2\x17.cpstore.ActivitySampleR\ahistory\"\xc1\x03\n" +
+	"\x0eActivitySample\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12,\n" +
+	"\x12commits_per_second\x18\x02 \x01(\x01R\x10commitsPerSecond\x12,\n" +
+	"\x12lookups_per_second\x18\x03 \x01(\x01R\x10lookupsPerSecond\x12\"\n" +
+	"\rcommit_p50_us\x18\x04 \x01(\x04R\vcommitP50Us\x12\"\n" +
+	"\rcommit_p99_us\x18\x05 \x01(\x04R\vcommitP99Us\x12\"\n" +
+	"\rlookup_p50_us\x18\x06 \x01(\x04R\vlookupP50Us\x12\"\n" +
+	"\rlookup_p99_us\x18\a \x01(\x04R\vlookupP99Us\x129\n" +
+	"\x19repaired_bytes_per_second\x18\b \x01(\x01R\x16repairedBytesPerSecond\x12;\n" +
+	"\x1areclaimed_bytes_per_second\x18\t \x01(\x01R\x17reclaimedBytesPerSecond\x122\n" +
+	"\x15degraded_stripe_count\x18\n" +
+	" \x01(\x04R\x13degradedStripeCount\"\xc2\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
 	"\x10heartbeat_age_ms\x18\x02 \x01(\x04R\x0eheartbeatAgeMs\x12)\n" +
 	"\x05disks\x18\x03 \x03(\v2\x13.cpstore.DiskReportR\x05disks\x12-\n" +
-	"\bactivity\x18\x04 \x01(\v2\x11.cpstore.ActivityR\bactivity\"\xac\x01\n" +
+	"\bactivity\x18\x04 \x01(\v2\x11.cpstore.ActivityR\bactivity\x12\x17\n" +
+	"\ais_down\x18\x05 \x01(\bR\x06isDown\"\xac\x01\n" +
 	"\vGroupStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12,\n" +
@@ -1385,7 +1582,7 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_control_proto_goTypes = []any{
 	(*MapChange)(nil),             // 0: cpstore.MapChange
 	(*RegisterNodeRequest)(nil),   // 1: cpstore.RegisterNodeRequest
@@ -1404,39 +1601,41 @@ var file_control_proto_goTypes = []any{
 	(*DrainDiskRequest)(nil),      // 14: cpstore.DrainDiskRequest
 	(*UpdateSettingsRequest)(nil), // 15: cpstore.UpdateSettingsRequest
 	(*ClusterStatus)(nil),         // 16: cpstore.ClusterStatus
-	(*NodeStatus)(nil),            // 17: cpstore.NodeStatus
-	(*GroupStatus)(nil),           // 18: cpstore.GroupStatus
-	(*GetWitnessRequest)(nil),     // 19: cpstore.GetWitnessRequest
-	(*GetWitnessResponse)(nil),    // 20: cpstore.GetWitnessResponse
-	(*Node)(nil),                  // 21: cpstore.Node
-	(*Disk)(nil),                  // 22: cpstore.Disk
-	(*RepairReport)(nil),          // 23: cpstore.RepairReport
-	(*AccessKey)(nil),             // 24: cpstore.AccessKey
-	(*Settings)(nil),              // 25: cpstore.Settings
-	(*ClusterMap)(nil),            // 26: cpstore.ClusterMap
+	(*ActivitySample)(nil),        // 17: cpstore.ActivitySample
+	(*NodeStatus)(nil),            // 18: cpstore.NodeStatus
+	(*GroupStatus)(nil),           // 19: cpstore.GroupStatus
+	(*GetWitnessRequest)(nil),     // 20: cpstore.GetWitnessRequest
+	(*GetWitnessResponse)(nil),    // 21: cpstore.GetWitnessResponse
+	(*Node)(nil),                  // 22: cpstore.Node
+	(*Disk)(nil),                  // 23: cpstore.Disk
+	(*RepairReport)(nil),          // 24: cpstore.RepairReport
+	(*AccessKey)(nil),             // 25: cpstore.AccessKey
+	(*Settings)(nil),              // 26: cpstore.Settings
+	(*ClusterMap)(nil),            // 27: cpstore.ClusterMap
 }
 var file_control_proto_depIdxs = []int32{
-	21, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
-	22, // 1: cpstore.RegisterNodeRequest.disks:type_name -> cpstore.Disk
+	22, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
+	23, // 1: cpstore.RegisterNodeRequest.disks:type_name -> cpstore.Disk
 	6,  // 2: cpstore.HeartbeatRequest.disks:type_name -> cpstore.DiskReport
 	7,  // 3: cpstore.HeartbeatRequest.groups:type_name -> cpstore.GroupReport
 	3,  // 4: cpstore.HeartbeatRequest.sync_count:type_name -> cpstore.SyncCount
 	8,  // 5: cpstore.HeartbeatRequest.activity:type_name -> cpstore.Activity
 	3,  // 6: cpstore.HeartbeatResponse.sync_counts:type_name -> cpstore.SyncCount
-	23, // 7: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
-	24, // 8: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
-	25, // 9: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
-	26, // 10: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
-	17, // 11: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
-	18, // 12: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
-	6,  // 13: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
-	8,  // 14: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
-	7,  // 15: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	24, // 7: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
+	25, // 8: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
+	26, // 9: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
+	27, // 10: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
+	18, // 11: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
+	19, // 12: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
+	17, // 13: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
+	6,  // 14: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
+	8,  // 15: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
+	7,  // 16: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1452,7 +1651,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

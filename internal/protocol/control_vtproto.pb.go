@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 )
 
 const (
@@ -44,6 +45,7 @@ func (m *RegisterNodeRequest) CloneVT() *RegisterNodeRequest {
 	r := new(RegisterNodeRequest)
 	r.Node = m.Node.CloneVT()
 	r.StartId = m.StartId
+	r.PreviousStartId = m.PreviousStartId
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*Disk, len(rhs))
 		for k, v := range rhs {
@@ -69,6 +71,7 @@ func (m *RegisterNodeResponse) CloneVT() *RegisterNodeResponse {
 	r := new(RegisterNodeResponse)
 	r.NodeId = m.NodeId
 	r.Epoch = m.Epoch
+	r.StartId = m.StartId
 	if rhs := m.DiskIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -252,6 +255,7 @@ func (m *CreateBucketRequest) CloneVT() *CreateBucketRequest {
 	r := new(CreateBucketRequest)
 	r.Name = m.Name
 	r.IsWriteOnce = m.IsWriteOnce
+	r.KnownEpoch = m.KnownEpoch
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -274,6 +278,7 @@ func (m *DeleteBucketRequest) CloneVT() *DeleteBucketRequest {
 	}
 	r := new(DeleteBucketRequest)
 	r.BucketId = m.BucketId
+	r.KnownEpoch = m.KnownEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -391,6 +396,13 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 		}
 		r.Groups = tmpContainer
 	}
+	if rhs := m.History; rhs != nil {
+		tmpContainer := make([]*ActivitySample, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.History = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -402,6 +414,32 @@ func (m *ClusterStatus) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *ActivitySample) CloneVT() *ActivitySample {
+	if m == nil {
+		return (*ActivitySample)(nil)
+	}
+	r := new(ActivitySample)
+	r.UnixMs = m.UnixMs
+	r.CommitsPerSecond = m.CommitsPerSecond
+	r.LookupsPerSecond = m.LookupsPerSecond
+	r.CommitP50Us = m.CommitP50Us
+	r.CommitP99Us = m.CommitP99Us
+	r.LookupP50Us = m.LookupP50Us
+	r.LookupP99Us = m.LookupP99Us
+	r.RepairedBytesPerSecond = m.RepairedBytesPerSecond
+	r.ReclaimedBytesPerSecond = m.ReclaimedBytesPerSecond
+	r.DegradedStripeCount = m.DegradedStripeCount
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ActivitySample) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *NodeStatus) CloneVT() *NodeStatus {
 	if m == nil {
 		return (*NodeStatus)(nil)
@@ -410,6 +448,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.NodeId = m.NodeId
 	r.HeartbeatAgeMs = m.HeartbeatAgeMs
 	r.Activity = m.Activity.CloneVT()
+	r.IsDown = m.IsDown
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -530,6 +569,9 @@ func (this *RegisterNodeRequest) EqualVT(that *RegisterNodeRequest) bool {
 	if this.StartId != that.StartId {
 		return false
 	}
+	if this.PreviousStartId != that.PreviousStartId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -559,6 +601,9 @@ func (this *RegisterNodeResponse) EqualVT(that *RegisterNodeResponse) bool {
 		}
 	}
 	if this.Epoch != that.Epoch {
+		return false
+	}
+	if this.StartId != that.StartId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -838,6 +883,9 @@ func (this *CreateBucketRequest) EqualVT(that *CreateBucketRequest) bool {
 	if string(this.RequestId) != string(that.RequestId) {
 		return false
 	}
+	if this.KnownEpoch != that.KnownEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -855,6 +903,9 @@ func (this *DeleteBucketRequest) EqualVT(that *DeleteBucketRequest) bool {
 		return false
 	}
 	if this.BucketId != that.BucketId {
+		return false
+	}
+	if this.KnownEpoch != that.KnownEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1008,11 +1059,74 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 	if this.UnderReplicatedShardCount != that.UnderReplicatedShardCount {
 		return false
 	}
+	if len(this.History) != len(that.History) {
+		return false
+	}
+	for i, vx := range this.History {
+		vy := that.History[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ActivitySample{}
+			}
+			if q == nil {
+				q = &ActivitySample{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *ClusterStatus) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ClusterStatus)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ActivitySample) EqualVT(that *ActivitySample) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.UnixMs != that.UnixMs {
+		return false
+	}
+	if this.CommitsPerSecond != that.CommitsPerSecond {
+		return false
+	}
+	if this.LookupsPerSecond != that.LookupsPerSecond {
+		return false
+	}
+	if this.CommitP50Us != that.CommitP50Us {
+		return false
+	}
+	if this.CommitP99Us != that.CommitP99Us {
+		return false
+	}
+	if this.LookupP50Us != that.LookupP50Us {
+		return false
+	}
+	if this.LookupP99Us != that.LookupP99Us {
+		return false
+	}
+	if this.RepairedBytesPerSecond != that.RepairedBytesPerSecond {
+		return false
+	}
+	if this.ReclaimedBytesPerSecond != that.ReclaimedBytesPerSecond {
+		return false
+	}
+	if this.DegradedStripeCount != that.DegradedStripeCount {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ActivitySample) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ActivitySample)
 	if !ok {
 		return false
 	}
@@ -1048,6 +1162,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		}
 	}
 	if !this.Activity.EqualVT(that.Activity) {
+		return false
+	}
+	if this.IsDown != that.IsDown {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1194,6 +1311,12 @@ func (m *RegisterNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreviousStartId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PreviousStartId))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.StartId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StartId))
@@ -1254,6 +1377,12 @@ func (m *RegisterNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StartId))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
@@ -1768,6 +1897,11 @@ func (m *CreateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KnownEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownEpoch))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
 		copy(dAtA[i:], m.RequestId)
@@ -1824,6 +1958,11 @@ func (m *DeleteBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KnownEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownEpoch))
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.BucketId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BucketId))
@@ -2067,6 +2206,18 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.History) > 0 {
+		for iNdEx := len(m.History) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.History[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.UnderReplicatedShardCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnderReplicatedShardCount))
 		i--
@@ -2109,6 +2260,93 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *ActivitySample) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ActivitySample) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ActivitySample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DegradedStripeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DegradedStripeCount))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.ReclaimedBytesPerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ReclaimedBytesPerSecond))))
+		i--
+		dAtA[i] = 0x49
+	}
+	if m.RepairedBytesPerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.RepairedBytesPerSecond))))
+		i--
+		dAtA[i] = 0x41
+	}
+	if m.LookupP99Us != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LookupP99Us))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.LookupP50Us != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LookupP50Us))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.CommitP99Us != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitP99Us))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.CommitP50Us != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitP50Us))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.LookupsPerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.LookupsPerSecond))))
+		i--
+		dAtA[i] = 0x19
+	}
+	if m.CommitsPerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.CommitsPerSecond))))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.UnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *NodeStatus) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2138,6 +2376,16 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDown {
+		i--
+		if m.IsDown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Activity != nil {
 		size, err := m.Activity.MarshalToSizedBufferVT(dAtA[:i])
@@ -2346,6 +2594,9 @@ func (m *RegisterNodeRequest) SizeVT() (n int) {
 	if m.StartId != 0 {
 		n += 9
 	}
+	if m.PreviousStartId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2368,6 +2619,9 @@ func (m *RegisterNodeResponse) SizeVT() (n int) {
 	}
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.StartId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2568,6 +2822,9 @@ func (m *CreateBucketRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.KnownEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2580,6 +2837,9 @@ func (m *DeleteBucketRequest) SizeVT() (n int) {
 	_ = l
 	if m.BucketId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BucketId))
+	}
+	if m.KnownEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2679,6 +2939,52 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if m.UnderReplicatedShardCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnderReplicatedShardCount))
 	}
+	if len(m.History) > 0 {
+		for _, e := range m.History {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ActivitySample) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
+	}
+	if m.CommitsPerSecond != 0 {
+		n += 9
+	}
+	if m.LookupsPerSecond != 0 {
+		n += 9
+	}
+	if m.CommitP50Us != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitP50Us))
+	}
+	if m.CommitP99Us != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitP99Us))
+	}
+	if m.LookupP50Us != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LookupP50Us))
+	}
+	if m.LookupP99Us != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LookupP99Us))
+	}
+	if m.RepairedBytesPerSecond != 0 {
+		n += 9
+	}
+	if m.ReclaimedBytesPerSecond != 0 {
+		n += 9
+	}
+	if m.DegradedStripeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DegradedStripeCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2704,6 +3010,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.Activity != nil {
 		l = m.Activity.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsDown {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2937,6 +3246,16 @@ func (m *RegisterNodeRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousStartId", wireType)
+			}
+			m.PreviousStartId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousStartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3102,6 +3421,16 @@ func (m *RegisterNodeResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartId", wireType)
+			}
+			m.StartId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4431,6 +4760,25 @@ func (m *CreateBucketRequest) UnmarshalVT(dAtA []byte) error {
 				m.RequestId = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownEpoch", wireType)
+			}
+			m.KnownEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4497,6 +4845,25 @@ func (m *DeleteBucketRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BucketId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownEpoch", wireType)
+			}
+			m.KnownEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5085,6 +5452,249 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.History = append(m.History, &ActivitySample{})
+			if err := m.History[len(m.History)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ActivitySample) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ActivitySample: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ActivitySample: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)
+			}
+			m.UnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitsPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.CommitsPerSecond = float64(math.Float64frombits(v))
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LookupsPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.LookupsPerSecond = float64(math.Float64frombits(v))
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitP50Us", wireType)
+			}
+			m.CommitP50Us = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitP50Us |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitP99Us", wireType)
+			}
+			m.CommitP99Us = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitP99Us |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LookupP50Us", wireType)
+			}
+			m.LookupP50Us = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LookupP50Us |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LookupP99Us", wireType)
+			}
+			m.LookupP99Us = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LookupP99Us |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairedBytesPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.RepairedBytesPerSecond = float64(math.Float64frombits(v))
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimedBytesPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ReclaimedBytesPerSecond = float64(math.Float64frombits(v))
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DegradedStripeCount", wireType)
+			}
+			m.DegradedStripeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DegradedStripeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5244,6 +5854,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

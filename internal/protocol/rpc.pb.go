@@ -50,7 +50,8 @@ const (
 	Method_RAFT_SNAPSHOT Method = 42 // The payload is a multiraft snapshot chunk.
 	Method_GET_GENESIS   Method = 43
 	// Every node.
-	Method_GET_WITNESS Method = 50
+	Method_GET_WITNESS   Method = 50
+	Method_GET_HEARTBEAT Method = 51 // Takes Empty; returns HeartbeatRequest.
 	// The control group's leader.
 	Method_GET_MAP         Method = 60 // Linearizable; returns ClusterMap.
 	Method_REGISTER_NODE   Method = 61
@@ -89,6 +90,7 @@ var (
 		42: "RAFT_SNAPSHOT",
 		43: "GET_GENESIS",
 		50: "GET_WITNESS",
+		51: "GET_HEARTBEAT",
 		60: "GET_MAP",
 		61: "REGISTER_NODE",
 		62: "HEARTBEAT",
@@ -123,6 +125,7 @@ var (
 		"RAFT_SNAPSHOT":      42,
 		"GET_GENESIS":        43,
 		"GET_WITNESS":        50,
+		"GET_HEARTBEAT":      51,
 		"GET_MAP":            60,
 		"REGISTER_NODE":      61,
 		"HEARTBEAT":          62,
@@ -397,7 +400,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\r.cpstore.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eleader_node_id\x18\x03 \x01(\rR\fleaderNodeId\"\a\n" +
-	"\x05Empty*\xc4\x04\n" +
+	"\x05Empty*\xd7\x04\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -421,7 +424,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\rRAFT_MESSAGES\x10)\x12\x11\n" +
 	"\rRAFT_SNAPSHOT\x10*\x12\x0f\n" +
 	"\vGET_GENESIS\x10+\x12\x0f\n" +
-	"\vGET_WITNESS\x102\x12\v\n" +
+	"\vGET_WITNESS\x102\x12\x11\n" +
+	"\rGET_HEARTBEAT\x103\x12\v\n" +
 	"\aGET_MAP\x10<\x12\x11\n" +
 	"\rREGISTER_NODE\x10=\x12\r\n" +
 	"\tHEARTBEAT\x10>\x12\x11\n" +
