@@ -1,0 +1,105 @@
+// Package filesystem is the boundary for all disk I/O. It extends Pebble's
+// vfs.FS with the sparse, vectored files that the segment store needs, and has
+// two implementations: the operating system's, and Memory for simulated faults.
+package filesystem
+
+import (
+	"errors"
+	"io"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// PageSize is the unit in which files are allocated, punched and made durable.
+const PageSize = 4096
+
+// FS is a file system that can also open data files.
+type FS interface {
+	vfs.FS
+	// CreateDataFile creates an empty file. It fails if name exists.
+	CreateDataFile(name string) (DataFile, error)
+	// OpenDataFile opens an existing file for reading and writing.
+	OpenDataFile(name string) (DataFile, error)
+}
+
+// DataFile is a sparse file with positional I/O. Its methods may be called
+// concurrently, except for Close. No change is durable before SyncData returns.
+type DataFile interface {
+	io.ReaderAt
+	io.Closer
+	// ReadCachedAt fills data if that needs no wait for the device, and reports
+	// whether it did. ReadAt reports the errors.
+	ReadCachedAt(data []byte, offset int64) bool
+	// WriteVectorAt writes the concatenation of buffers. It may modify the
+	// elements of buffers, but not the bytes that they refer to.
+	WriteVectorAt(buffers [][]byte, offset int64) error
+	// SyncData makes the file's contents and size durable.
+	SyncData() error
+	// PunchHole deallocates a page-aligned range, which then reads as zeros. The size is unchanged.
+	PunchHole(offset, length int64) error
+	// Truncate sets the size.
+	Truncate(size int64) error
+	// GetSize returns the size, holes included.
+	GetSize() (int64, error)
+}
+
+// IsFull reports whether err means that the file system or a quota has no space left.
+func IsFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// SyncDirectory makes the creations, renames and removals in a directory durable.
+func SyncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// CreateDirectory creates path and its missing parents durably.
+func CreateDirectory(fileSystem vfs.FS, path string) error {
+	parent := fileSystem.PathDir(path)
+	if _, err := fileSystem.Stat(parent); err != nil && parent != path {
+		if err := CreateDirectory(fileSystem, parent); err != nil {
+			return err
+		}
+	}
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, parent)
+}
+
+// ReadFile returns the contents of a file.
+func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+// ReplaceFile durably sets the contents of path. A crash leaves the old or the
+// new contents. Calls for one path must not overlap.
+func ReplaceFile(fileSystem vfs.FS, path string, contents []byte) error {
+	temporaryPath := path + ".tmp"
+	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// vfs.File.Write may modify its argument.
+	_, err = file.Write(append([]byte(nil), contents...))
+	if err == nil {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, fileSystem.PathDir(path))
+}

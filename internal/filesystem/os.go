@@ -1,0 +1,114 @@
+package filesystem
+
+import (
+	"errors"
+	"io"
+	"os"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// maxVectorLength is Linux's IOV_MAX.
+const maxVectorLength = 1024
+
+// NewOS returns the operating system's file system. It requires Linux.
+func NewOS() FS { return osFS{vfs.Default} }
+
+type osFS struct{ vfs.FS }
+
+func (osFS) CreateDataFile(name string) (DataFile, error) {
+	return openOSFile(name, os.O_CREATE|os.O_EXCL)
+}
+
+func (osFS) OpenDataFile(name string) (DataFile, error) { return openOSFile(name, 0) }
+
+type osFile struct {
+	*os.File
+	descriptor int
+	// cachedReadFlags is 0 on tmpfs, which has no device to wait for and rejects RWF_NOWAIT.
+	cachedReadFlags uintptr
+}
+
+func openOSFile(name string, flags int) (DataFile, error) {
+	// Under relatime, each read that follows a write would also journal the inode.
+	file, err := os.OpenFile(name, flags|os.O_RDWR|unix.O_NOATIME, 0o600)
+	if errors.Is(err, unix.EPERM) { // O_NOATIME is for the file's owner only.
+		file, err = os.OpenFile(name, flags|os.O_RDWR, 0o600)
+	}
+	if err != nil {
+		return nil, err
+	}
+	opened := &osFile{File: file, descriptor: int(file.Fd()), cachedReadFlags: unix.RWF_NOWAIT}
+	var status unix.Statfs_t
+	if unix.Fstatfs(opened.descriptor, &status) == nil && status.Type == unix.TMPFS_MAGIC {
+		opened.cachedReadFlags = 0
+	}
+	// Neighbouring fragments are unrelated, so readahead would be wasted. This is only advice.
+	_ = unix.Fadvise(opened.descriptor, 0, 0, unix.FADV_RANDOM)
+	return opened, nil
+}
+
+func (f *osFile) ReadCachedAt(data []byte, offset int64) bool {
+	vector := unix.Iovec{Base: unsafe.SliceData(data)}
+	vector.SetLen(len(data))
+	// The call does not block, so it bypasses the scheduler's system call accounting.
+	// The kernel ignores the offset's high word on 64-bit machines.
+	count, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, uintptr(f.descriptor), uintptr(unsafe.Pointer(&vector)), 1,
+		uintptr(offset), uintptr(offset>>32), f.cachedReadFlags)
+	return errno == 0 && int(count) == len(data)
+}
+
+func (f *osFile) WriteVectorAt(buffers [][]byte, offset int64) error {
+	for count := 0; ; offset += int64(count) {
+		for len(buffers) > 0 && count >= len(buffers[0]) {
+			count -= len(buffers[0])
+			buffers = buffers[1:]
+		}
+		if len(buffers) == 0 {
+			return nil
+		}
+		buffers[0] = buffers[0][count:]
+		err := f.retry("pwritev", func() (err error) {
+			count, err = unix.Pwritev(f.descriptor, buffers[:min(len(buffers), maxVectorLength)], offset)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if count == 0 {
+			return io.ErrShortWrite
+		}
+	}
+}
+
+func (f *osFile) SyncData() error {
+	return f.retry("fdatasync", func() error { return unix.Fdatasync(f.descriptor) })
+}
+
+func (f *osFile) PunchHole(offset, length int64) error {
+	return f.retry("punch hole", func() error {
+		return unix.Fallocate(f.descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	})
+}
+
+func (f *osFile) GetSize() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// retry repeats systemCall while a signal interrupts it.
+func (f *osFile) retry(operation string, systemCall func() error) error {
+	for {
+		switch err := systemCall(); {
+		case err == nil:
+			return nil
+		case !errors.Is(err, unix.EINTR):
+			return &os.PathError{Op: operation, Path: f.Name(), Err: err}
+		}
+	}
+}
