@@ -1,0 +1,75 @@
+// Package apierror defines the S3 error codes and their HTTP statuses.
+package apierror
+
+import (
+	"fmt"
+	"net/http"
+)
+
+// Code is an S3 error code. It implements error so that errors.Is can match it.
+type Code struct {
+	Name   string
+	Status int
+}
+
+// The codes that the gateway returns.
+var (
+	AccessDenied                      = Code{"AccessDenied", http.StatusForbidden}
+	AuthorizationHeaderMalformed      = Code{"AuthorizationHeaderMalformed", http.StatusBadRequest}
+	AuthorizationQueryParametersError = Code{"AuthorizationQueryParametersError", http.StatusBadRequest}
+	BadDigest                         = Code{"BadDigest", http.StatusBadRequest}
+	BucketAlreadyExists               = Code{"BucketAlreadyExists", http.StatusConflict}
+	BucketNotEmpty                    = Code{"BucketNotEmpty", http.StatusConflict}
+	ContentSHA256Mismatch             = Code{"XAmzContentSHA256Mismatch", http.StatusBadRequest}
+	EntityTooLarge                    = Code{"EntityTooLarge", http.StatusBadRequest}
+	EntityTooSmall                    = Code{"EntityTooSmall", http.StatusBadRequest}
+	IdempotencyParameterMismatch      = Code{"IdempotencyParameterMismatch", http.StatusBadRequest}
+	IncompleteBody                    = Code{"IncompleteBody", http.StatusBadRequest}
+	InternalError                     = Code{"InternalError", http.StatusInternalServerError}
+	InvalidAccessKeyID                = Code{"InvalidAccessKeyId", http.StatusForbidden}
+	InvalidArgument                   = Code{"InvalidArgument", http.StatusBadRequest}
+	InvalidBucketName                 = Code{"InvalidBucketName", http.StatusBadRequest}
+	InvalidDigest                     = Code{"InvalidDigest", http.StatusBadRequest}
+	InvalidLocationConstraint         = Code{"InvalidLocationConstraint", http.StatusBadRequest}
+	InvalidPart                       = Code{"InvalidPart", http.StatusBadRequest}
+	InvalidPartOrder                  = Code{"InvalidPartOrder", http.StatusBadRequest}
+	InvalidRange                      = Code{"InvalidRange", http.StatusRequestedRangeNotSatisfiable}
+	InvalidRequest                    = Code{"InvalidRequest", http.StatusBadRequest}
+	InvalidTag                        = Code{"InvalidTag", http.StatusBadRequest}
+	InvalidURI                        = Code{"InvalidURI", http.StatusBadRequest}
+	KeyTooLong                        = Code{"KeyTooLongError", http.StatusBadRequest}
+	MalformedTrailer                  = Code{"MalformedTrailerError", http.StatusBadRequest}
+	MalformedXML                      = Code{"MalformedXML", http.StatusBadRequest}
+	MaxMessageLengthExceeded          = Code{"MaxMessageLengthExceeded", http.StatusBadRequest}
+	MetadataTooLarge                  = Code{"MetadataTooLarge", http.StatusBadRequest}
+	MissingContentLength              = Code{"MissingContentLength", http.StatusLengthRequired}
+	NoSuchBucket                      = Code{"NoSuchBucket", http.StatusNotFound}
+	NoSuchKey                         = Code{"NoSuchKey", http.StatusNotFound}
+	NoSuchTagSet                      = Code{"NoSuchTagSet", http.StatusNotFound}
+	NoSuchUpload                      = Code{"NoSuchUpload", http.StatusNotFound}
+	NotImplemented                    = Code{"NotImplemented", http.StatusNotImplemented}
+	ObjectLockConfigurationNotFound   = Code{"ObjectLockConfigurationNotFoundError", http.StatusNotFound}
+	PreconditionFailed                = Code{"PreconditionFailed", http.StatusPreconditionFailed}
+	RequestTimeTooSkewed              = Code{"RequestTimeTooSkewed", http.StatusForbidden}
+	RequestTimeout                    = Code{"RequestTimeout", http.StatusBadRequest}
+	ServiceUnavailable                = Code{"ServiceUnavailable", http.StatusServiceUnavailable}
+	SignatureDoesNotMatch             = Code{"SignatureDoesNotMatch", http.StatusForbidden}
+	SlowDown                          = Code{"SlowDown", http.StatusServiceUnavailable}
+)
+
+func (c Code) Error() string { return c.Name }
+
+// Errorf returns an Error with this code and a formatted message.
+func (c Code) Errorf(format string, arguments ...any) *Error {
+	return &Error{Code: c, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// Error is a failure that is reported to the S3 client. Message must hold no secret.
+type Error struct {
+	Code    Code
+	Message string
+}
+
+func (e *Error) Error() string { return e.Code.Name + ": " + e.Message }
+
+func (e *Error) Unwrap() error { return e.Code }
