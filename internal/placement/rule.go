@@ -1,0 +1,43 @@
+// Package placement checks and chooses the disks of a stripe.
+package placement
+
+import (
+	"cmp"
+
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// ValidateStripe checks that the disks are on distinct machines, with at most
+// max_fragments_per_rack in a rack. An unknown disk is STALE_MAP.
+func ValidateStripe(view *clustermap.View, diskIDs []uint32) error {
+	rackLimit := int(view.Settings().MaxFragmentsPerRack)
+	nodes := make([]*protocol.Node, 0, protocol.MaxStripeFragments)
+	for _, diskID := range diskIDs {
+		node := FindNode(view, diskID)
+		if node == nil {
+			return protocol.Errorf(protocol.Code_STALE_MAP, "disk %d is not in the cluster map at epoch %d", diskID, view.Epoch())
+		}
+		rackCount := 1
+		for index, other := range nodes {
+			if getMachine(other) == getMachine(node) {
+				return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "disks %d and %d of one stripe are both on machine %q", diskIDs[index], diskID, getMachine(node))
+			}
+			if other.Rack == node.Rack {
+				rackCount++
+			}
+		}
+		if rackLimit > 0 && rackCount > rackLimit {
+			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "stripe has %d fragments in rack %q, the limit is %d", rackCount, node.Rack, rackLimit)
+		}
+		nodes = append(nodes, node)
+	}
+	return nil
+}
+
+// FindNode returns the node that holds a disk, or nil if view lacks the disk.
+func FindNode(view *clustermap.View, diskID uint32) *protocol.Node {
+	return view.Node(view.Disk(diskID).GetNodeId())
+}
+
+func getMachine(node *protocol.Node) string { return cmp.Or(node.Machine, node.Name) }
