@@ -1,0 +1,189 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/curlew-genomics/cpstore/internal/buffer"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Access is the class of keys that may call a method.
+type Access int
+
+// The access classes.
+const (
+	// AccessKey admits any authenticated key; the handler checks its grants.
+	AccessKey Access = iota
+	// AccessAdmin admits administrator keys and nodes.
+	AccessAdmin
+	// AccessNode admits nodes only.
+	AccessNode
+)
+
+const (
+	// smallReplyBytes is the size up to which a reply is always queued, since its request was charged as much.
+	smallReplyBytes = requestOverheadBytes
+	maxErrorBytes   = 3 << 10
+)
+
+type handler struct {
+	access   Access
+	dispatch func(call *Call, message []byte)
+}
+
+type messagePointer[T any] interface {
+	*T
+	Message
+}
+
+// HandleAsync registers a handler that runs on the connection's read goroutine. It must not block,
+// and call must be answered exactly once, from any goroutine, even if the request is one-way.
+// A method may be registered, or replaced, while the server is serving.
+func HandleAsync[T any, Pointer messagePointer[T]](s *Server, method protocol.Method, access Access, handle func(call *Call, request *T)) {
+	s.handlers[method].Store(&handler{access: access, dispatch: func(call *Call, message []byte) {
+		request := new(T)
+		if err := Pointer(request).UnmarshalVT(message); err != nil {
+			call.Fail(protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "malformed %s request: %v", method, err))
+			return
+		}
+		handle(call, request)
+	}})
+}
+
+// Handle registers a handler that runs on its own goroutine and whose results answer the call. ctx ends with the connection.
+func Handle[T any, Pointer messagePointer[T]](s *Server, method protocol.Method, access Access, handle func(ctx context.Context, call *Call, request *T) (Message, error)) {
+	HandleAsync[T, Pointer](s, method, access, func(call *Call, request *T) {
+		s.goroutines.Go(func() {
+			if response, err := handle(call.Context(), call, request); err != nil {
+				call.Fail(err)
+			} else {
+				call.Reply(response)
+			}
+		})
+	})
+}
+
+func (s *Server) findHandler(method protocol.Method, keyID string) (*handler, error) {
+	var h *handler
+	if method < methodCount {
+		h = s.handlers[method].Load()
+	}
+	switch {
+	case h == nil:
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "this server does not serve method %s now", method)
+	case h.access == AccessKey || keyID == NodeKeyID:
+		return h, nil
+	case h.access == AccessNode:
+		return nil, protocol.Errorf(protocol.Code_PERMISSION_DENIED, "method %s is reserved for nodes, but the caller has access key %q", method, keyID)
+	case s.options.IsAdmin == nil || !s.options.IsAdmin(keyID):
+		return nil, protocol.Errorf(protocol.Code_PERMISSION_DENIED, "method %s requires an administrator key, which %q is not", method, keyID)
+	}
+	return h, nil
+}
+
+// Call is a request that awaits its answer. None of its methods blocks.
+type Call struct {
+	connection *serverConnection
+	id         uint64
+	payload    *buffer.Buffer
+	budget     *atomic.Int64
+	costBytes  int64
+	isOneWay   bool
+	isAnswered atomic.Bool
+	reply      frame
+}
+
+// KeyID returns the caller's authenticated key.
+func (c *Call) KeyID() string { return c.connection.keyID }
+
+// Context ends when the connection closes.
+func (c *Call) Context() context.Context { return c.connection.ctx }
+
+// Payload returns the request's payload, which is never nil and is valid until the call is answered.
+func (c *Call) Payload() *buffer.Buffer {
+	if c.payload == nil {
+		c.payload = buffer.Wrap(nil)
+	}
+	return c.payload
+}
+
+// Reply answers with a message, which may be nil and is encoded before Reply returns.
+func (c *Call) Reply(message Message) { c.answer(kindReply, message, nil) }
+
+// ReplyPayload answers with a message and a payload, whose ownership passes to the server.
+//
+// If the caller has too many unread replies, any reply above 4 KiB is replaced by OVERLOADED,
+// so only a request without a lasting effect may have one.
+func (c *Call) ReplyPayload(message Message, payload *buffer.Buffer) {
+	if payload == c.payload {
+		c.payload = nil
+	}
+	c.answer(kindReply, message, payload)
+}
+
+// Fail answers with err's text and the code and leader hint of the protocol.Error in its chain.
+// Without one, the code is OUTCOME_UNKNOWN for a context error and otherwise INTERNAL.
+func (c *Call) Fail(err error) { c.answer(kindError, convertError(err), nil) }
+
+func convertError(err error) *protocol.Error {
+	result := &protocol.Error{Message: err.Error()}
+	if len(result.Message) > maxErrorBytes {
+		result.Message = result.Message[:maxErrorBytes]
+	}
+	if cause, hasCode := errors.AsType[*protocol.Error](err); hasCode {
+		result.Code, result.LeaderNodeId = cause.Code, cause.LeaderNodeId
+	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		result.Code = protocol.Code_OUTCOME_UNKNOWN
+	}
+	return result
+}
+
+func (c *Call) answer(kind frameKind, message Message, payload *buffer.Buffer) {
+	if c.isAnswered.Swap(true) {
+		panic(fmt.Sprintf("rpc: call %d was answered twice", c.id))
+	}
+	if c.isOneWay {
+		payload.Release()
+		c.finish()
+		return
+	}
+	if err := c.encodeReply(kind, message, payload); err != nil {
+		c.reply.release()
+		// An error message is within every limit.
+		_ = c.encodeReply(kindError, convertError(err), nil)
+	}
+	mode := flushAsync
+	if c.finish() > 0 {
+		mode = flushBatched
+	}
+	c.connection.send(&c.reply, mode)
+}
+
+func (c *Call) encodeReply(kind frameKind, message Message, payload *buffer.Buffer) error {
+	c.reply.ownedPayload = payload
+	if err := c.reply.encode(prefix{kind: kind, callID: c.id}, message, [][]byte{payload.GetBytes()}, false); err != nil {
+		return protocol.Errorf(protocol.Code_INTERNAL, "cannot send the reply: %v", err)
+	}
+	c.reply.costBytes += cap(payload.GetBytes())
+	server, queuedBytes := c.connection.server, c.connection.sender.queuedBytes.Load()
+	if c.reply.costBytes > smallReplyBytes && !server.hasRoom(queuedBytes, server.replyBytes.Load(), int64(c.reply.costBytes)) {
+		server.overloadCounter.Inc()
+		return protocol.Errorf(protocol.Code_OVERLOADED, "server is overloaded: unread replies hold %d bytes, %d of them on this connection",
+			server.replyBytes.Load(), queuedBytes)
+	}
+	return nil
+}
+
+// finish frees the request and returns the number of calls still open on its connection.
+func (c *Call) finish() int64 {
+	c.payload.Release()
+	c.payload = nil
+	if c.budget != nil {
+		c.budget.Add(-c.costBytes)
+		c.connection.requestBytes.Add(-c.costBytes)
+	}
+	return c.connection.callCount.Add(-1)
+}

@@ -1,0 +1,213 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Limits on the memory of a connection's unsent frames. A call's payload stays the caller's and is not counted.
+const (
+	maxQueuedCallBytes   = 64 << 20
+	maxQueuedOneWayBytes = 32 << 20
+)
+
+// clientConnection is an outbound connection. It accepts frames while it is still connecting.
+type clientConnection struct {
+	peer       *peer
+	slot       *atomic.Pointer[clientConnection]
+	sender     *sender
+	ctx        context.Context
+	cancelDial context.CancelFunc
+
+	mu            sync.Mutex
+	conn          net.Conn
+	isEstablished bool
+	isFailed      bool
+	lastCallID    uint64
+	calls         map[uint64]*Pending
+	// foregroundCount counts the calls without IsBackground.
+	foregroundCount int
+	monitor
+}
+
+func newClientConnection(peer *peer, slot *atomic.Pointer[clientConnection]) *clientConnection {
+	c := &clientConnection{peer: peer, slot: slot, calls: map[uint64]*Pending{}}
+	c.sender = newSender(c.fail)
+	c.ctx, c.cancelDial = context.WithCancel(context.Background())
+	return c
+}
+
+func (c *clientConnection) connect() {
+	c.mu.Lock()
+	c.watchLocked(pingInterval)
+	c.mu.Unlock()
+	stream, err := c.dial()
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	// A new goroutine does not inherit the large stack of the TLS handshake.
+	c.peer.pool.goroutines.Go(func() { c.fail(c.readReplies(stream)) })
+}
+
+func (c *clientConnection) dial() (io.Reader, error) {
+	options := &c.peer.pool.options
+	conn, err := options.Network.Dial(c.ctx, c.peer.address)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	c.conn = conn
+	isFailed := c.isFailed
+	c.mu.Unlock()
+	if isFailed {
+		return nil, errors.Join(net.ErrClosed, conn.Close())
+	}
+	socket := newSocket(conn, &c.receiveCount)
+	stream, err := runClientHandshake(socket, c.peer.address, options)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	if !c.isFailed {
+		c.isEstablished = true
+		c.peer.recordSuccess()
+	}
+	c.mu.Unlock()
+	c.sender.start(socket, stream)
+	return stream, nil
+}
+
+// submit queues f unless the connection has failed or its queue is full.
+func (c *clientConnection) submit(f *frame, pending *Pending) (isOpen bool, err error) {
+	limit := int64(maxQueuedCallBytes)
+	if pending == nil {
+		limit = maxQueuedOneWayBytes
+	}
+	mode := flushAsync
+	c.mu.Lock()
+	if c.isFailed {
+		c.mu.Unlock()
+		return false, nil
+	}
+	if queuedBytes := c.sender.queuedBytes.Load(); queuedBytes >= limit {
+		c.mu.Unlock()
+		return true, protocol.Errorf(protocol.Code_OVERLOADED, "%d bytes of requests are waiting to be sent to %s", queuedBytes, c.peer.address)
+	}
+	interval := backgroundPingInterval
+	if pending != nil {
+		if c.foregroundCount > 0 {
+			mode = flushBatched
+		} else if f.getRemainingBytes() <= maxInlineBytes {
+			mode = flushInline
+		}
+		c.lastCallID++
+		pending.connection, pending.id = c, c.lastCallID
+		f.setCallID(pending.id)
+		c.calls[pending.id] = pending
+		if !pending.isBackground {
+			c.foregroundCount++
+			interval = pingInterval
+		}
+		if c.isSilent() {
+			notify(pending.events)
+		}
+	}
+	c.watchLocked(interval)
+	mustFlush := c.sender.enqueue(f)
+	c.mu.Unlock()
+	if mustFlush {
+		c.sender.flush(mode)
+	}
+	return true, nil
+}
+
+// takeCall unregisters a call and returns it, or nil.
+func (c *clientConnection) takeCall(id uint64, isAnswered bool) *Pending {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	pending := c.calls[id]
+	delete(c.calls, id)
+	if pending != nil && !pending.isBackground {
+		c.foregroundCount--
+	}
+	// After a cancellation the monitor keeps running: the server may be silent.
+	if isAnswered && len(c.calls) == 0 {
+		c.stopWatchingLocked()
+	}
+	return pending
+}
+
+func (c *clientConnection) readReplies(stream io.Reader) error {
+	reader := frameReader{stream: stream}
+	for {
+		p, err := reader.readPrefix()
+		if err != nil {
+			return err
+		}
+		message, payload, err := reader.readBody(p)
+		if err != nil {
+			return err
+		}
+		switch p.kind {
+		case kindReply, kindError:
+			if pending := c.takeCall(p.callID, true); pending != nil {
+				pending.complete(p.kind, message.GetBytes(), payload)
+			} else {
+				payload.Release()
+			}
+			message.Release()
+		case kindPong:
+			if c.peer.isDown.Load() {
+				c.peer.recordSuccess()
+			}
+		case kindClose:
+			return fmt.Errorf("the server closed the connection: %w", decodeError(message.GetBytes()))
+		default:
+			return fmt.Errorf("frame of kind %d is not valid from a server", p.kind)
+		}
+	}
+}
+
+// fail closes the connection and ends its calls. Only the first cause counts.
+func (c *clientConnection) fail(cause error) {
+	c.mu.Lock()
+	if c.isFailed {
+		c.mu.Unlock()
+		return
+	}
+	if !c.isEstablished || errors.Is(cause, errSilent) {
+		c.peer.recordFailure(cause)
+	}
+	c.slot.CompareAndSwap(c, nil)
+	conn, calls, isEstablished := c.conn, c.calls, c.isEstablished
+	c.isFailed, c.calls = true, nil
+	c.stopWatchingLocked()
+	c.mu.Unlock()
+
+	c.cancelDial()
+	c.sender.close()
+	if conn != nil {
+		_ = conn.Close()
+	}
+	// Only the cause's text is kept, so that its own code cannot match errors.Is.
+	description := errors.New("connection lost: " + cause.Error())
+	for _, pending := range calls {
+		isEnded := pending.end(func(mayHaveArrived bool) error {
+			if !isEstablished && !mayHaveArrived {
+				return newDialError(c.peer.address, cause)
+			}
+			return newTransportError(c.peer.address, pending.method, mayHaveArrived, description)
+		})
+		if isEnded {
+			pending.deliver()
+		}
+	}
+}

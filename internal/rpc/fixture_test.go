@@ -1,0 +1,110 @@
+package rpc
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"math/big"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/buffer"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	testClusterID = "test-cluster"
+	// methodEcho returns the request's message and payload.
+	methodEcho = protocol.Method_WRITE_FRAGMENT
+	// methodRead returns a payload of known_epoch bytes.
+	methodRead = protocol.Method_READ_FRAGMENT
+	// methodCustom is registered by individual tests.
+	methodCustom = protocol.Method_PROPOSE
+)
+
+type testMessage = protocol.GetMapRequest
+
+func newCredential(keyID string) Credential {
+	return Credential{KeyID: keyID, Secret: keyID + "-secret"}
+}
+
+func getTestSecrets(_ context.Context, keyID string) ([]string, error) {
+	switch keyID {
+	case "unknown":
+		return nil, nil
+	case "revoked":
+		return nil, protocol.Errorf(protocol.Code_UNAUTHENTICATED, "access key is revoked")
+	case "unverifiable":
+		return nil, context.DeadlineExceeded
+	}
+	return []string{"previous-secret", newCredential(keyID).Secret}, nil
+}
+
+func newTLSConfigs(t testing.TB) (serverConfig, clientConfig *tls.Config) {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1), NotAfter: time.Now().Add(24 * time.Hour),
+		DNSNames: []string{"server"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
+	}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
+	require.NoError(t, err)
+	certificate, err := x509.ParseCertificate(encoded)
+	require.NoError(t, err)
+	roots := x509.NewCertPool()
+	roots.AddCert(certificate)
+	return &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: privateKey}}}, &tls.Config{RootCAs: roots}
+}
+
+// fixture is a server with methodEcho and methodRead, and the options of a client that it accepts.
+type fixture struct {
+	server      *Server
+	address     string
+	poolOptions PoolOptions
+}
+
+func startFixture(t testing.TB, network Network, address string, isTLS bool, options ServerOptions) *fixture {
+	f := &fixture{poolOptions: PoolOptions{ClusterID: testClusterID, Credential: newCredential("user"), Network: network}}
+	options.ClusterID, options.GetSecrets = testClusterID, getTestSecrets
+	options.IsAdmin = func(keyID string) bool { return keyID == "admin" }
+	if isTLS {
+		options.TLS, f.poolOptions.TLS = newTLSConfigs(t)
+	}
+	f.server = NewServer(options)
+	HandleAsync(f.server, methodEcho, AccessKey, func(call *Call, request *testMessage) { call.ReplyPayload(request, call.Payload()) })
+	HandleAsync(f.server, methodRead, AccessKey, func(call *Call, request *testMessage) {
+		call.ReplyPayload(nil, buffer.Get(int(min(request.KnownEpoch, 2*MaxPayloadBytes))))
+	})
+	listener, err := network.Listen(address)
+	require.NoError(t, err)
+	f.address = listener.Addr().String()
+	go f.server.Serve(listener) //nolint:errcheck // Calls fail if it does.
+	t.Cleanup(f.server.Close)
+	return f
+}
+
+func startLoopback(t testing.TB, isTLS bool, options ServerOptions) *fixture {
+	return startFixture(t, TCP{}, "127.0.0.1:0", isTLS, options)
+}
+
+func (f *fixture) newPool(t testing.TB) *Pool {
+	pool := NewPool(f.poolOptions)
+	t.Cleanup(pool.Close)
+	return pool
+}
+
+func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, isTLS bool)) {
+	t.Run("plain", func(t *testing.T) { test(t, false) })
+	t.Run("tls", func(t *testing.T) { test(t, true) })
+}
+
+func requireCode(t testing.TB, expected protocol.Code, err error) {
+	t.Helper()
+	require.Error(t, err)
+	require.Equal(t, expected, protocol.GetCode(err), "error: %v", err)
+}

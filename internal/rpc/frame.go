@@ -1,0 +1,222 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"io"
+	"sync/atomic"
+
+	"github.com/curlew-genomics/cpstore/internal/buffer"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+type frameKind uint16
+
+const (
+	kindRequest frameKind = iota + 1
+	kindOneWay
+	kindReply
+	kindError
+	kindPing
+	kindPong
+	// kindClose carries the Error for which the server is about to close the connection.
+	kindClose
+)
+
+const (
+	prefixBytes = 20
+	// copiedPayloadBytes is the size up to which copying a payload is cheaper than tracking it.
+	copiedPayloadBytes = 2 << 10
+	// frameOverheadBytes approximates the memory of a queued frame beyond its contents.
+	frameOverheadBytes = 768
+)
+
+// prefix is the fixed-size start of a frame.
+type prefix struct {
+	kind         frameKind
+	method       protocol.Method
+	messageBytes int
+	payloadBytes int
+	callID       uint64
+}
+
+func (p *prefix) encode(encoded []byte) {
+	binary.BigEndian.PutUint16(encoded, uint16(p.kind))
+	binary.BigEndian.PutUint16(encoded[2:], uint16(p.method))
+	binary.BigEndian.PutUint32(encoded[4:], uint32(p.messageBytes))
+	binary.BigEndian.PutUint32(encoded[8:], uint32(p.payloadBytes))
+	binary.BigEndian.PutUint64(encoded[12:], p.callID)
+}
+
+func parsePrefix(encoded *[prefixBytes]byte) (prefix, error) {
+	p := prefix{
+		kind:         frameKind(binary.BigEndian.Uint16(encoded[:])),
+		method:       protocol.Method(binary.BigEndian.Uint16(encoded[2:])),
+		messageBytes: int(binary.BigEndian.Uint32(encoded[4:])),
+		payloadBytes: int(binary.BigEndian.Uint32(encoded[8:])),
+		callID:       binary.BigEndian.Uint64(encoded[12:]),
+	}
+	return p, p.validate()
+}
+
+func (p *prefix) validate() error {
+	switch {
+	case p.kind < kindRequest || p.kind > kindClose:
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "frame has unknown kind %d", p.kind)
+	case uint(p.messageBytes) > MaxMessageBytes:
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "frame has a message of %d bytes, the limit is %d", p.messageBytes, MaxMessageBytes)
+	case uint(p.payloadBytes) > MaxPayloadBytes:
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "frame has a payload of %d bytes, the limit is %d", p.payloadBytes, MaxPayloadBytes)
+	case (p.kind == kindPing || p.kind == kindPong) && p.getBodyBytes() > 0:
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "ping or pong frame has a body of %d bytes, expected none", p.getBodyBytes())
+	}
+	return nil
+}
+
+func (p *prefix) getBodyBytes() int { return p.messageBytes + p.payloadBytes }
+
+// frame is an outgoing frame. Once it is queued, sender.ioMu guards its contents.
+type frame struct {
+	next *frame
+	// head holds the prefix, the message and a copied payload. It is nil once the frame is written or dropped.
+	head *buffer.Buffer
+	// pieces are the bytes that remain to be written; they refer to head, ownedPayload or the caller's memory.
+	pieces       [][]byte
+	pieceStorage [3][]byte
+	ownedPayload *buffer.Buffer
+	// costBytes is the memory charged to the sender's queue.
+	costBytes int
+	isStarted bool
+	// isWritten means that the last byte was handed to the connection, so the peer may act on the frame.
+	isWritten atomic.Bool
+}
+
+// encode fills the frame. Unless mustCopy is set, it may keep referring to payload's memory.
+func (f *frame) encode(p prefix, message Message, payload [][]byte, mustCopy bool) error {
+	if message != nil {
+		p.messageBytes = message.SizeVT()
+	}
+	for _, piece := range payload {
+		p.payloadBytes += len(piece)
+	}
+	if err := p.validate(); err != nil {
+		return err
+	}
+	mustCopy = mustCopy || p.payloadBytes <= copiedPayloadBytes
+	offset := prefixBytes + p.messageBytes
+	headBytes := offset
+	if mustCopy {
+		headBytes += p.payloadBytes
+	}
+	f.head = buffer.Get(headBytes)
+	p.encode(f.head.Bytes)
+	if p.messageBytes > 0 {
+		if _, err := message.MarshalToSizedBufferVT(f.head.Bytes[prefixBytes:offset]); err != nil {
+			f.release()
+			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "encode %s message: %v", p.method, err)
+		}
+	}
+	f.costBytes = headBytes + frameOverheadBytes
+	f.pieces = append(f.pieceStorage[:0], f.head.Bytes)
+	for _, piece := range payload {
+		if mustCopy {
+			offset += copy(f.head.Bytes[offset:], piece)
+		} else if len(piece) > 0 {
+			f.pieces = append(f.pieces, piece)
+		}
+	}
+	return nil
+}
+
+// newControlFrame returns a frame that belongs to no call.
+func newControlFrame(kind frameKind, message Message) *frame {
+	f := new(frame)
+	if err := f.encode(prefix{kind: kind}, message, nil, true); err != nil {
+		panic(err)
+	}
+	return f
+}
+
+func (f *frame) setCallID(callID uint64) { binary.BigEndian.PutUint64(f.head.Bytes[12:], callID) }
+
+func (f *frame) getRemainingBytes() int {
+	byteCount := 0
+	for _, piece := range f.pieces {
+		byteCount += len(piece)
+	}
+	return byteCount
+}
+
+// copyRemainder ends the frame's use of the caller's memory.
+func (f *frame) copyRemainder() {
+	remainder := buffer.Get(f.getRemainingBytes())
+	offset := 0
+	for _, piece := range f.pieces {
+		offset += copy(remainder.Bytes[offset:], piece)
+	}
+	f.release()
+	f.head, f.pieces = remainder, append(f.pieceStorage[:0], remainder.Bytes)
+}
+
+func (f *frame) release() {
+	f.head.Release()
+	f.ownedPayload.Release()
+	f.head, f.ownedPayload, f.pieces, f.pieceStorage = nil, nil, nil, [3][]byte{}
+}
+
+// frameReader reads frames from a buffered stream.
+type frameReader struct {
+	stream io.Reader
+	// onProgress, if set, is called whenever part of a frame's body has arrived and more is due.
+	onProgress func()
+	scratch    [prefixBytes]byte
+}
+
+func (r *frameReader) readPrefix() (prefix, error) {
+	if _, err := io.ReadFull(r.stream, r.scratch[:]); err != nil {
+		return prefix{}, err
+	}
+	return parsePrefix(&r.scratch)
+}
+
+// readBody returns a frame's message and payload, each nil if it is empty.
+func (r *frameReader) readBody(p prefix) (message, payload *buffer.Buffer, err error) {
+	if message, err = r.readBuffer(p.messageBytes); err != nil {
+		return nil, nil, err
+	}
+	if payload, err = r.readBuffer(p.payloadBytes); err != nil {
+		message.Release()
+		return nil, nil, err
+	}
+	return message, payload, nil
+}
+
+func (r *frameReader) readBuffer(byteCount int) (*buffer.Buffer, error) {
+	if byteCount == 0 {
+		return nil, nil
+	}
+	result := buffer.Get(byteCount)
+	for remaining := result.Bytes; ; {
+		readCount, err := r.stream.Read(remaining)
+		if remaining = remaining[readCount:]; len(remaining) == 0 {
+			return result, nil
+		}
+		if err != nil {
+			result.Release()
+			return nil, err
+		}
+		if r.onProgress != nil {
+			r.onProgress()
+		}
+	}
+}
+
+func (r *frameReader) discardBody(p prefix) error {
+	for remainingBytes := p.getBodyBytes(); remainingBytes > 0; remainingBytes -= readBufferBytes {
+		chunk, err := r.readBuffer(min(remainingBytes, readBufferBytes))
+		if err != nil {
+			return err
+		}
+		chunk.Release()
+	}
+	return nil
+}

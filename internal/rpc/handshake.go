@@ -1,0 +1,229 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	handshakeMagic       = "CPST"
+	wireVersion          = 1
+	handshakePrefixBytes = 8
+	maxHandshakeBytes    = 1024
+	nonceBytes           = 32
+	// tlsHandshakeRecordType is the first byte that a TLS client sends.
+	tlsHandshakeRecordType = 0x16
+
+	clientProofLabel    = "cpstore client proof"
+	serverProofLabel    = "cpstore server proof"
+	channelBindingLabel = "EXPORTER-cpstore-authentication"
+)
+
+// newRefusal returns an error that retrying the connection will not cure.
+func newRefusal(format string, arguments ...any) error {
+	return protocol.Errorf(protocol.Code_UNAUTHENTICATED, format, arguments...)
+}
+
+func writeHandshake(stream io.Writer, message *protocol.Handshake) error {
+	body, err := message.MarshalVT()
+	if err != nil {
+		return err
+	}
+	if len(body) > maxHandshakeBytes {
+		return newRefusal("handshake message has %d bytes, the limit is %d", len(body), maxHandshakeBytes)
+	}
+	encoded := binary.BigEndian.AppendUint16([]byte(handshakeMagic), wireVersion)
+	encoded = binary.BigEndian.AppendUint16(encoded, uint16(len(body)))
+	_, err = stream.Write(append(encoded, body...))
+	return err
+}
+
+// readHandshake returns the peer's next handshake message, or the error that it carries.
+func readHandshake(stream io.Reader) (*protocol.Handshake, error) {
+	var encoded [handshakePrefixBytes]byte
+	if _, err := io.ReadFull(stream, encoded[:]); err != nil {
+		return nil, err
+	}
+	version, bodyBytes := binary.BigEndian.Uint16(encoded[4:]), binary.BigEndian.Uint16(encoded[6:])
+	switch {
+	case !bytes.HasPrefix(encoded[:], []byte(handshakeMagic)):
+		return nil, newRefusal("peer does not use the cpstore wire protocol: it sent %q", encoded[:])
+	case version != wireVersion:
+		return nil, newRefusal("wire version %d is not supported, expected %d", version, wireVersion)
+	case bodyBytes > maxHandshakeBytes:
+		return nil, newRefusal("handshake message has %d bytes, the limit is %d", bodyBytes, maxHandshakeBytes)
+	}
+	body := make([]byte, bodyBytes)
+	if _, err := io.ReadFull(stream, body); err != nil {
+		return nil, err
+	}
+	message := new(protocol.Handshake)
+	if err := message.UnmarshalVT(body); err != nil {
+		return nil, newRefusal("malformed handshake message: %v", err)
+	}
+	if message.Error != nil {
+		return nil, message.Error
+	}
+	return message, nil
+}
+
+func exchangeHandshake(stream io.ReadWriter, message *protocol.Handshake) (*protocol.Handshake, error) {
+	if err := writeHandshake(stream, message); err != nil {
+		return nil, err
+	}
+	return readHandshake(stream)
+}
+
+func newNonce() []byte {
+	nonce := make([]byte, nonceBytes)
+	rand.Read(nonce)
+	return nonce
+}
+
+// buildTranscript returns what both sides sign. Under TLS it includes a value unique to
+// the TLS session, so a proof cannot be relayed to another connection.
+func buildTranscript(stream io.ReadWriter, hello *protocol.Handshake, serverNonce []byte) ([]byte, error) {
+	var channelBinding, transcript []byte
+	if tlsConn, isTLS := stream.(*tls.Conn); isTLS {
+		state := tlsConn.ConnectionState()
+		var err error
+		if channelBinding, err = state.ExportKeyingMaterial(channelBindingLabel, nil, sha256.Size); err != nil {
+			return nil, err
+		}
+	}
+	for _, field := range [][]byte{[]byte(hello.ClusterId), []byte(hello.KeyId), hello.Nonce, serverNonce, channelBinding} {
+		transcript = append(binary.BigEndian.AppendUint16(transcript, uint16(len(field))), field...)
+	}
+	return transcript, nil
+}
+
+func computeProof(secret, label string, transcript []byte) []byte {
+	mac := hmac.New(sha256.New, []byte(secret))
+	mac.Write([]byte(label))
+	mac.Write(transcript)
+	return mac.Sum(nil)
+}
+
+// prepareTLS returns a copy of config, or nil, for TLS 1.3 with full-size records.
+func prepareTLS(config *tls.Config) *tls.Config {
+	if config != nil {
+		config = config.Clone()
+		config.MinVersion = tls.VersionTLS13
+		config.DynamicRecordSizingDisabled = true
+		config.SessionTicketsDisabled = true
+	}
+	return config
+}
+
+func startClientTLS(socket *socket, address string, config *tls.Config) (*tls.Conn, error) {
+	if config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(address)
+	}
+	tlsConn := tls.Client(socket, config)
+	err := tlsConn.Handshake()
+	if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext {
+		return nil, newRefusal("the client is configured for TLS, but the server does not use TLS")
+	}
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+		return nil, newRefusal("the server's certificate is not trusted: %v", err)
+	}
+	return tlsConn, err
+}
+
+// runClientHandshake authenticates both sides and returns the stream that carries the frames.
+func runClientHandshake(socket *socket, address string, options *PoolOptions) (stream io.ReadWriter, err error) {
+	credential := options.Credential
+	if credential.KeyID == "" || credential.Secret == "" {
+		return nil, newRefusal("missing credentials: an access key ID and its secret are required")
+	}
+	stream = socket
+	if options.TLS != nil {
+		if stream, err = startClientTLS(socket, address, options.TLS); err != nil {
+			return nil, err
+		}
+	}
+	hello := &protocol.Handshake{ClusterId: options.ClusterID, KeyId: credential.KeyID, Nonce: newNonce()}
+	challenge, err := exchangeHandshake(stream, hello)
+	if err != nil {
+		return nil, err
+	}
+	transcript, err := buildTranscript(stream, hello, challenge.Nonce)
+	if err != nil {
+		return nil, err
+	}
+	acceptance, err := exchangeHandshake(stream, &protocol.Handshake{Proof: computeProof(credential.Secret, clientProofLabel, transcript)})
+	if err != nil {
+		return nil, err
+	}
+	if !hmac.Equal(acceptance.Proof, computeProof(credential.Secret, serverProofLabel, transcript)) {
+		return nil, newRefusal("the server did not prove that it knows the secret of access key %q", credential.KeyID)
+	}
+	return stream, nil
+}
+
+// startServerTLS returns the stream for the rest of the handshake, or for its refusal.
+func startServerTLS(socket *socket, config *tls.Config) (io.ReadWriter, error) {
+	firstByte, err := socket.peekByte()
+	switch isTLS := firstByte == tlsHandshakeRecordType; {
+	case err != nil:
+		return socket, err
+	case isTLS && config == nil:
+		return socket, newRefusal("the client is configured for TLS, but the server does not use TLS")
+	case !isTLS && config != nil:
+		return socket, newRefusal("the server requires TLS, but the client has no CA certificate configured")
+	case !isTLS:
+		return socket, nil
+	}
+	tlsConn := tls.Server(socket, config)
+	return tlsConn, tlsConn.Handshake()
+}
+
+// verifyClient runs the server's handshake up to its last message, which it returns.
+func verifyClient(ctx context.Context, stream io.ReadWriter, clusterID string, getSecrets func(context.Context, string) ([]string, error)) (*protocol.Handshake, error) {
+	hello, err := readHandshake(stream)
+	switch {
+	case err != nil:
+		return nil, err
+	case hello.ClusterId != clusterID:
+		return nil, newRefusal("cluster ID mismatch: the client has %.64q, the server has %.64q", hello.ClusterId, clusterID)
+	case hello.KeyId == "" || len(hello.Nonce) != nonceBytes:
+		return nil, newRefusal("missing credentials: the handshake requires a key ID and a nonce of %d bytes", nonceBytes)
+	}
+	nonce := newNonce()
+	response, err := exchangeHandshake(stream, &protocol.Handshake{Nonce: nonce})
+	if err != nil {
+		return nil, err
+	}
+	transcript, err := buildTranscript(stream, hello, nonce)
+	if err != nil {
+		return nil, err
+	}
+	secrets, err := getSecrets(ctx, hello.KeyId)
+	if code := protocol.GetCode(err); err != nil && code != protocol.Code_UNAUTHENTICATED {
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "cannot verify access key %.64q: %.512v", hello.KeyId, err)
+	} else if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(secrets, func(secret string) bool {
+		return secret != "" && hmac.Equal(response.Proof, computeProof(secret, clientProofLabel, transcript))
+	})
+	switch {
+	case len(secrets) == 0:
+		return nil, newRefusal("access key %.64q is unknown", hello.KeyId)
+	case index < 0:
+		return nil, newRefusal("wrong secret for access key %.64q", hello.KeyId)
+	}
+	return &protocol.Handshake{Proof: computeProof(secrets[index], serverProofLabel, transcript)}, nil
+}

@@ -1,0 +1,123 @@
+package rpc
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	minReconnectDelay = 20 * time.Millisecond
+	maxReconnectDelay = time.Second
+)
+
+var errPoolClosed = errors.New("the connection pool is closed")
+
+// peer is a pool's state for one address.
+type peer struct {
+	pool    *Pool
+	address string
+	// connections holds the regular and the bulk connection, each nil or possibly still connecting.
+	connections [2]atomic.Pointer[clientConnection]
+	// isDown means that the last dial failed or the last connection timed out.
+	isDown atomic.Bool
+
+	mu             sync.Mutex
+	dialError      error
+	reconnectDelay time.Duration
+	nextDialTime   time.Time
+}
+
+// submit queues a call's frame, or a one-way frame if pending is nil. After an error the caller still owns f.
+func (p *peer) submit(f *frame, pending *Pending, isBulk bool) error {
+	for {
+		c, err := p.getConnection(isBulk)
+		if err != nil {
+			return newDialError(p.address, err)
+		}
+		// A connection leaves its slot before it refuses frames, so this loop does not spin.
+		if isOpen, err := c.submit(f, pending); isOpen {
+			return err
+		}
+	}
+}
+
+// newDialError describes a request that was not sent because there is no connection.
+func newDialError(address string, cause error) error {
+	code := protocol.Code_UNAVAILABLE
+	if protocol.GetCode(cause) == protocol.Code_UNAUTHENTICATED {
+		code = protocol.Code_UNAUTHENTICATED
+	}
+	return protocol.Errorf(code, "connect to %s: %v", address, cause)
+}
+
+// newTransportError describes a request that got no reply.
+func newTransportError(address string, method protocol.Method, mayHaveArrived bool, cause error) error {
+	if mayHaveArrived {
+		return fmt.Errorf("%w: %w", protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "no reply to %s from %s", method, address), cause)
+	}
+	return fmt.Errorf("%w: %w", protocol.Errorf(protocol.Code_UNAVAILABLE, "%s was not sent to %s", method, address), cause)
+}
+
+func (p *peer) getConnection(isBulk bool) (*clientConnection, error) {
+	slot := &p.connections[0]
+	if isBulk {
+		slot = &p.connections[1]
+	}
+	if c := slot.Load(); c != nil {
+		return c, nil
+	}
+	p.pool.closeMu.RLock()
+	defer p.pool.closeMu.RUnlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch c := slot.Load(); {
+	case c != nil:
+		return c, nil
+	case p.pool.isClosed:
+		return nil, errPoolClosed
+	case time.Now().Before(p.nextDialTime):
+		return nil, p.dialError
+	}
+	c := newClientConnection(p, slot)
+	slot.Store(c)
+	p.pool.goroutines.Go(c.connect)
+	return c, nil
+}
+
+func (p *peer) recordSuccess() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.dialError, p.reconnectDelay, p.nextDialTime = nil, 0, time.Time{}
+	p.isDown.Store(false)
+}
+
+func (p *peer) recordFailure(err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.reconnectDelay = min(max(2*p.reconnectDelay, minReconnectDelay), maxReconnectDelay)
+	p.dialError, p.nextDialTime = err, time.Now().Add(p.reconnectDelay/2+rand.N(p.reconnectDelay/2))
+	p.isDown.Store(true)
+}
+
+func (p *peer) isResponsive() bool {
+	if p.isDown.Load() {
+		// Callers avoid this peer, so nothing else would notice its return.
+		c, _ := p.getConnection(false)
+		if c != nil {
+			c.probe()
+		}
+		return false
+	}
+	for index := range p.connections {
+		if c := p.connections[index].Load(); c != nil && c.isSilent() {
+			return false
+		}
+	}
+	return true
+}

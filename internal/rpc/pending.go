@@ -1,0 +1,109 @@
+package rpc
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/curlew-genomics/cpstore/internal/buffer"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Pending is a started call.
+type Pending struct {
+	frame        frame
+	method       protocol.Method
+	isBackground bool
+	response     Message
+	done         func(payload *buffer.Buffer, err error)
+	events       chan<- struct{}
+	connection   *clientConnection
+	id           uint64
+
+	// mu is held while the call ends, so that Cancel waits for a concurrent use of response.
+	mu      sync.Mutex
+	isDone  atomic.Bool
+	payload *buffer.Buffer
+	err     error
+}
+
+// Cancel ends the call, unless it has ended. Afterwards the pool no longer touches its Payload or Response.
+// It does not wait for the network, and does not stop a server that has received the request.
+func (p *Pending) Cancel() { p.abort(context.Canceled) }
+
+// IsDone reports whether the call has ended.
+func (p *Pending) IsDone() bool { return p.isDone.Load() }
+
+// Result returns the outcome of an ended call begun by StartWithEvents. The caller releases the payload.
+func (p *Pending) Result() (*buffer.Buffer, error) { return p.payload, p.err }
+
+func (p *Pending) abort(cause error) {
+	if p.IsDone() {
+		return
+	}
+	c := p.connection
+	c.takeCall(p.id, false)
+	isEnded := p.end(func(mayHaveArrived bool) error {
+		return newTransportError(c.peer.address, p.method, mayHaveArrived, cause)
+	})
+	if isEnded {
+		p.deliverAsync()
+	}
+}
+
+// end withdraws the request and records the error that getError returns. It returns false if the call had ended.
+func (p *Pending) end(getError func(mayHaveArrived bool) error) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.IsDone() {
+		return false
+	}
+	p.err = getError(p.connection.sender.withdraw(&p.frame))
+	p.isDone.Store(true)
+	return true
+}
+
+// complete ends the call with the server's answer, and takes ownership of payload.
+func (p *Pending) complete(kind frameKind, message []byte, payload *buffer.Buffer) {
+	isEnded := p.end(func(bool) error {
+		if kind == kindError {
+			return decodeError(message)
+		}
+		if p.response != nil {
+			if err := p.response.UnmarshalVT(message); err != nil {
+				return protocol.Errorf(protocol.Code_INTERNAL, "malformed %s reply from %s: %v", p.method, p.connection.peer.address, err)
+			}
+		}
+		p.payload, payload = payload, nil
+		return nil
+	})
+	payload.Release()
+	if isEnded {
+		p.deliver()
+	}
+}
+
+func decodeError(message []byte) error {
+	result := new(protocol.Error)
+	if err := result.UnmarshalVT(message); err != nil {
+		return protocol.Errorf(protocol.Code_INTERNAL, "malformed error reply: %v", err)
+	}
+	return result
+}
+
+func (p *Pending) deliver() {
+	if p.done != nil {
+		p.done(p.payload, p.err)
+	} else {
+		notify(p.events)
+	}
+}
+
+// deliverAsync keeps done off the stack of a caller that may hold a lock.
+func (p *Pending) deliverAsync() {
+	if p.done != nil {
+		go p.deliver()
+	} else {
+		p.deliver()
+	}
+}

@@ -1,0 +1,147 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"sync"
+
+	"github.com/curlew-genomics/cpstore/internal/buffer"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// PoolOptions configures a Pool.
+type PoolOptions struct {
+	ClusterID  string
+	Credential Credential
+	// TLS is nil for plain TCP. Without a ServerName, the certificate must match the address's host.
+	TLS *tls.Config
+	// Network defaults to TCP.
+	Network Network
+}
+
+// Request describes one call.
+type Request struct {
+	Method protocol.Method
+	// Message may be nil. It is encoded before the call's start returns.
+	Message Message
+	// Payload is sent as the concatenation of its pieces, which are not used after the call ends.
+	Payload [][]byte
+	// Response, unless nil, receives the reply's message if the call succeeds.
+	Response Message
+	// IsBulk selects a separate connection, so that transfers above about 256 KiB do not delay small calls.
+	IsBulk bool
+	// IsBackground marks a long-poll for which a silent peer may take seconds to detect, which saves pings.
+	IsBackground bool
+}
+
+// Pool holds up to two connections to each server, dialed on first use and redialed with jittered backoff.
+//
+// A call that fails in transit returns UNAVAILABLE if the server certainly did not receive it, and OUTCOME_UNKNOWN
+// otherwise. A handshake refused for the credential, cluster ID, wire version or TLS setup returns UNAUTHENTICATED.
+type Pool struct {
+	options PoolOptions
+	// peers maps an address to its *peer.
+	peers sync.Map
+
+	// closeMu orders the start of each connection with Close.
+	closeMu    sync.RWMutex
+	isClosed   bool
+	goroutines sync.WaitGroup
+}
+
+// NewPool returns a pool without connections.
+func NewPool(options PoolOptions) *Pool {
+	options.TLS = prepareTLS(options.TLS)
+	if options.Network == nil {
+		options.Network = TCP{}
+	}
+	return &Pool{options: options}
+}
+
+func (p *Pool) getPeer(address string) *peer {
+	value, isFound := p.peers.Load(address)
+	if !isFound {
+		value, _ = p.peers.LoadOrStore(address, &peer{pool: p, address: address})
+	}
+	return value.(*peer)
+}
+
+// Call waits for a reply and returns its payload, which is nil if it is empty and which the caller releases.
+// If ctx ends first, the error also matches ctx.Err().
+func (p *Pool) Call(ctx context.Context, address string, request Request) (*buffer.Buffer, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, newTransportError(address, request.Method, false, err)
+	}
+	events := make(chan struct{}, 1)
+	pending := p.StartWithEvents(address, request, events)
+	for !pending.IsDone() {
+		select {
+		case <-events:
+		case <-ctx.Done():
+			pending.abort(ctx.Err())
+		}
+	}
+	return pending.Result()
+}
+
+// Start begins a call without blocking. done runs exactly once, even after Cancel, and never on the stack
+// of Start or Cancel. It must not block, and it owns the payload, which is nil if it is empty.
+func (p *Pool) Start(address string, request Request, done func(payload *buffer.Buffer, err error)) *Pending {
+	pending := &Pending{done: done}
+	p.start(pending, address, &request)
+	return pending
+}
+
+// StartWithEvents begins a call without blocking. It signals events, a buffered channel that calls may
+// share, when the call ends and whenever the server becomes unresponsive.
+func (p *Pool) StartWithEvents(address string, request Request, events chan<- struct{}) *Pending {
+	pending := &Pending{events: events}
+	p.start(pending, address, &request)
+	return pending
+}
+
+func (p *Pool) start(pending *Pending, address string, request *Request) {
+	pending.method, pending.response, pending.isBackground = request.Method, request.Response, request.IsBackground
+	err := pending.frame.encode(prefix{kind: kindRequest, method: request.Method}, request.Message, request.Payload, false)
+	if err == nil {
+		err = p.getPeer(address).submit(&pending.frame, pending, request.IsBulk)
+	}
+	if err != nil {
+		pending.frame.release()
+		pending.err = err
+		pending.isDone.Store(true)
+		pending.deliverAsync()
+	}
+}
+
+// Send copies a one-way request into the connection's queue. It drops the request
+// if that is full, the server is unreachable or the request exceeds a size limit.
+func (p *Pool) Send(address string, request Request) {
+	f := new(frame)
+	if f.encode(prefix{kind: kindOneWay, method: request.Method}, request.Message, request.Payload, true) != nil ||
+		p.getPeer(address).submit(f, nil, request.IsBulk) != nil {
+		f.release()
+	}
+}
+
+// IsResponsive is false while a server refuses connections or leaves pings unanswered, and true for a server
+// not yet contacted. It is a hint that may be out of date; asking about an unreachable server redials it.
+func (p *Pool) IsResponsive(address string) bool {
+	value, isFound := p.peers.Load(address)
+	return !isFound || value.(*peer).isResponsive()
+}
+
+// Close fails every open call and waits for the connections to end. Later calls fail with UNAVAILABLE.
+func (p *Pool) Close() {
+	p.closeMu.Lock()
+	p.isClosed = true
+	p.closeMu.Unlock()
+	for _, value := range p.peers.Range {
+		for index := range value.(*peer).connections {
+			if c := value.(*peer).connections[index].Load(); c != nil {
+				c.fail(errPoolClosed)
+			}
+		}
+	}
+	p.goroutines.Wait()
+}

@@ -1,0 +1,55 @@
+// Package rpc multiplexes authenticated calls over TCP or TLS connections. A frame
+// holds a protobuf message and a raw payload; docs/formats/wire.md specifies the format.
+package rpc
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Limits of one frame.
+const (
+	MaxMessageBytes = 4 << 20
+	// MaxPayloadBytes holds the largest fragment with its checksums, or the largest message inside a Raft batch.
+	MaxPayloadBytes = 5 << 20
+)
+
+// NodeKeyID is the reserved key ID with which nodes authenticate.
+const NodeKeyID = protocol.NodeKeyID
+
+// Credential authenticates a connection.
+type Credential struct{ KeyID, Secret string }
+
+// String omits the secret.
+func (c Credential) String() string { return c.KeyID }
+
+// Message is a protobuf message with vtprotobuf methods. UnmarshalVT must not retain its argument.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
+
+// Network opens stream connections.
+type Network interface {
+	Dial(ctx context.Context, address string) (net.Conn, error)
+	Listen(address string) (net.Listener, error)
+}
+
+// TCP is the operating system's Network.
+type TCP struct{}
+
+// Dial connects without keep-alive probes: pings cover a connection that is in use.
+func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{KeepAlive: -1}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// Listen accepts connections whose infrequent keep-alive probes free those of vanished clients.
+func (TCP) Listen(address string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 10 * time.Minute}}
+	return config.Listen(context.Background(), "tcp", address)
+}

@@ -1,0 +1,332 @@
+package rpc
+
+import (
+	"io"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/curlew-genomics/cpstore/internal/buffer"
+)
+
+const (
+	// A batch is one system call. Its size also bounds how long ioMu is held.
+	maxBatchVectors     = 256
+	maxDirectBatchBytes = 1 << 20
+	maxStagedBatchBytes = 16 * recordBytes
+	// maxInlineBytes bounds the work that a caller or a read goroutine does in place of a flush goroutine.
+	maxInlineBytes = 256 << 10
+
+	recordBytes         = 16 << 10
+	recordOverheadBytes = 32
+)
+
+// flushMode says who writes a frame that finds the sender idle.
+type flushMode int
+
+const (
+	// flushInline tries a non-blocking write on the calling goroutine.
+	flushInline flushMode = iota
+	// flushAsync starts a goroutine.
+	flushAsync
+	// flushBatched starts a goroutine that first yields, so that other runnable goroutines can add their frames.
+	flushBatched
+)
+
+// sender queues a connection's frames and writes them in batches. It has a goroutine only while it has frames.
+//
+// It touches a frame's memory only under ioMu and never waits for the peer with a lock held. On plain TCP it
+// writes from that memory without blocking; otherwise it encrypts or copies a batch and then writes the copy.
+type sender struct {
+	// onError must close the connection and call close.
+	onError func(error)
+	// onDrain, if set, is told of each decrease of queuedBytes.
+	onDrain     func(costBytes int)
+	queuedBytes atomic.Int64
+
+	mu         sync.Mutex
+	head, tail *frame
+	// isFlushing means that a goroutine owns the write side. It is also set until start.
+	isFlushing bool
+	// isCorked means that the read goroutine will call uncork shortly.
+	isCorked bool
+	isClosed bool
+
+	ioMu sync.Mutex // Acquired before mu.
+	// active lists the frames taken from the queue; the first may be partly written.
+	active *frame
+
+	// Owned by the flushing goroutine.
+	socket *socket
+	// stream is the TLS connection, or socket.
+	stream io.Writer
+	// unsent is the copy of a batch that the connection has not accepted yet.
+	unsent *buffer.Buffer
+}
+
+func newSender(onError func(error)) *sender { return &sender{onError: onError, isFlushing: true} }
+
+// start ends the handshake and writes the frames queued so far.
+func (s *sender) start(socket *socket, stream io.Writer) {
+	s.socket, s.stream, socket.isStaging = socket, stream, true
+	s.flush(flushAsync)
+}
+
+// enqueue takes ownership of f. If it returns true, the caller must call flush, holding no lock.
+func (s *sender) enqueue(f *frame) (mustFlush bool) {
+	queuedBytes := s.queuedBytes.Add(int64(f.costBytes))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isClosed {
+		f.release()
+		s.drain(f.costBytes)
+		return false
+	}
+	if s.tail == nil {
+		s.head = f
+	} else {
+		s.tail.next = f
+	}
+	s.tail = f
+	mustFlush = !s.isFlushing && (!s.isCorked || queuedBytes > maxInlineBytes)
+	s.isFlushing = s.isFlushing || mustFlush
+	return mustFlush
+}
+
+func (s *sender) send(f *frame, mode flushMode) {
+	if s.enqueue(f) {
+		s.flush(mode)
+	}
+}
+
+// cork delays writes while the read goroutine handles the requests that it has buffered.
+func (s *sender) cork() {
+	s.mu.Lock()
+	s.isCorked = true
+	s.mu.Unlock()
+}
+
+func (s *sender) uncork() {
+	s.mu.Lock()
+	mustFlush := !s.isFlushing && s.head != nil
+	s.isCorked, s.isFlushing = false, s.isFlushing || mustFlush
+	s.mu.Unlock()
+	if mustFlush {
+		s.flush(flushInline)
+	}
+}
+
+// flush never blocks. The caller owns the write side and gives it up.
+func (s *sender) flush(mode flushMode) {
+	if mode == flushInline && s.socket.rawConn != nil {
+		if err := s.writeBatch(false); err != nil {
+			go s.onError(err)
+			return
+		}
+		if s.stopIfIdle() {
+			return
+		}
+	}
+	go s.writeUntilIdle(mode)
+}
+
+func (s *sender) writeUntilIdle(mode flushMode) {
+	if mode == flushBatched {
+		runtime.Gosched()
+	}
+	for {
+		if err := s.writeBatch(true); err != nil {
+			s.onError(err)
+			return
+		}
+		if s.stopIfIdle() {
+			return
+		}
+	}
+}
+
+func (s *sender) stopIfIdle() bool {
+	s.ioMu.Lock()
+	defer s.ioMu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.isFlushing = s.unsent != nil || s.active != nil || s.head != nil
+	return !s.isFlushing
+}
+
+func (s *sender) writeBatch(mayBlock bool) error {
+	if s.socket.rawConn != nil && s.stream == io.Writer(s.socket) {
+		isBlocked, err := s.writeDirect()
+		if isBlocked && mayBlock && err == nil {
+			return s.socket.waitUntilWritable()
+		}
+		return err
+	}
+	if s.unsent == nil {
+		if err := s.stageBatch(); err != nil {
+			return err
+		}
+		if s.unsent = s.socket.takeStaged(); s.unsent == nil {
+			return nil
+		}
+	}
+	if s.socket.rawConn != nil {
+		s.socket.addVector(s.unsent.Bytes)
+		writeCount, err := s.socket.writeVectorsNow()
+		if err != nil {
+			return err
+		}
+		s.unsent.Bytes = s.unsent.Bytes[writeCount:]
+	}
+	if len(s.unsent.Bytes) > 0 {
+		if !mayBlock {
+			return nil
+		}
+		if err := s.socket.writeBlocking(s.unsent.Bytes); err != nil {
+			return err
+		}
+	}
+	s.unsent.Release()
+	s.unsent = nil
+	return nil
+}
+
+// visitBatchLocked calls visit for the next pieces, up to maxBytes, and returns their size. It requires ioMu.
+func (s *sender) visitBatchLocked(maxBytes int, visit func(piece []byte) (hasRoom bool)) (byteCount int) {
+	for f := s.active; f != nil; f = f.next {
+		for _, piece := range f.pieces {
+			piece = piece[:min(len(piece), maxBytes-byteCount)]
+			byteCount += len(piece)
+			if !visit(piece) || byteCount == maxBytes {
+				return byteCount
+			}
+		}
+	}
+	return byteCount
+}
+
+func (s *sender) refillLocked() {
+	if s.active == nil {
+		s.mu.Lock()
+		s.active, s.head, s.tail = s.head, nil, nil
+		s.mu.Unlock()
+	}
+}
+
+func (s *sender) writeDirect() (isBlocked bool, err error) {
+	s.ioMu.Lock()
+	defer s.ioMu.Unlock()
+	s.refillLocked()
+	byteCount := s.visitBatchLocked(maxDirectBatchBytes, func(piece []byte) bool {
+		s.socket.addVector(piece)
+		return len(s.socket.writeVectors) < maxBatchVectors
+	})
+	writeCount := 0
+	if byteCount > 0 {
+		writeCount, err = s.socket.writeVectorsNow()
+	}
+	s.advanceLocked(writeCount)
+	return writeCount < byteCount, err
+}
+
+// stageBatch passes the next batch to stream in full-size TLS records.
+func (s *sender) stageBatch() (err error) {
+	s.ioMu.Lock()
+	defer s.ioMu.Unlock()
+	s.refillLocked()
+	byteCount := s.visitBatchLocked(maxStagedBatchBytes, func([]byte) bool { return true })
+	defer s.advanceLocked(byteCount)
+	if byteCount == 0 {
+		return nil
+	}
+	s.socket.reserveStaged(byteCount + (byteCount/recordBytes+1)*recordOverheadBytes)
+	scratch := buffer.Get(min(byteCount, recordBytes))
+	defer scratch.Release()
+	record := scratch.Bytes[:0]
+	s.visitBatchLocked(byteCount, func(piece []byte) bool {
+		for len(piece) > 0 && err == nil {
+			if len(record) == 0 && len(piece) >= recordBytes {
+				_, err = s.stream.Write(piece[:recordBytes])
+				piece = piece[recordBytes:]
+				continue
+			}
+			copyCount := min(len(piece), recordBytes-len(record))
+			record, piece = append(record, piece[:copyCount]...), piece[copyCount:]
+			if len(record) == recordBytes {
+				_, err = s.stream.Write(record)
+				record = record[:0]
+			}
+		}
+		return err == nil
+	})
+	if len(record) > 0 && err == nil {
+		_, err = s.stream.Write(record)
+	}
+	return err
+}
+
+// advanceLocked consumes byteCount written bytes, and the dropped frames among them. It requires ioMu.
+func (s *sender) advanceLocked(byteCount int) {
+	costBytes := 0
+	for f := s.active; f != nil; f = s.active {
+		for byteCount > 0 && len(f.pieces) > 0 {
+			consumedCount := min(byteCount, len(f.pieces[0]))
+			byteCount -= consumedCount
+			f.isStarted = true
+			if f.pieces[0] = f.pieces[0][consumedCount:]; len(f.pieces[0]) == 0 {
+				f.pieces = f.pieces[1:]
+			}
+		}
+		if len(f.pieces) > 0 {
+			break
+		}
+		costBytes += f.costBytes
+		s.active, f.next = f.next, nil
+		f.release()
+		f.isWritten.Store(f.isStarted)
+	}
+	s.drain(costBytes)
+}
+
+func (s *sender) drain(costBytes int) {
+	s.queuedBytes.Add(int64(-costBytes))
+	if s.onDrain != nil {
+		s.onDrain(costBytes)
+	}
+}
+
+// withdraw ends the use of the caller's memory by a queued frame, and reports whether the peer may receive it.
+func (s *sender) withdraw(f *frame) (mayArrive bool) {
+	if f.isWritten.Load() {
+		return true
+	}
+	s.ioMu.Lock()
+	defer s.ioMu.Unlock()
+	switch {
+	case f.head == nil:
+		return f.isWritten.Load()
+	case f.isStarted:
+		f.copyRemainder()
+		return true
+	}
+	f.release()
+	return false
+}
+
+// close drops the queued frames, and all later ones.
+func (s *sender) close() {
+	s.ioMu.Lock()
+	defer s.ioMu.Unlock()
+	s.mu.Lock()
+	lists := [...]*frame{s.active, s.head}
+	s.active, s.head, s.tail, s.isClosed = nil, nil, nil, true
+	s.mu.Unlock()
+	costBytes := 0
+	for _, f := range lists {
+		for ; f != nil; f = f.next {
+			costBytes += f.costBytes
+			f.release()
+		}
+	}
+	s.drain(costBytes)
+}

@@ -1,0 +1,249 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	defaultMaxConnections = 32768
+	defaultMaxMemoryBytes = 512 << 20
+
+	handshakeTimeout = 10 * time.Second
+	// With maxHandshakes in progress, a new connection displaces the oldest one after handshakeGracePeriod.
+	maxHandshakes        = 1024
+	handshakeGracePeriod = time.Second
+	acceptRetryDelay     = 50 * time.Millisecond
+	methodCount          = 256
+)
+
+// ServerOptions configures a Server.
+type ServerOptions struct {
+	ClusterID string
+	// TLS is nil for plain TCP.
+	TLS *tls.Config
+	// GetSecrets returns the valid secrets of a key. No secrets or an UNAUTHENTICATED
+	// error refuses the client; any other error tells it to try again.
+	GetSecrets func(ctx context.Context, keyID string) ([]string, error)
+	// IsAdmin decides AccessAdmin for each call of a key other than NodeKeyID. It must not block. Nil admits none.
+	IsAdmin func(keyID string) bool
+	// MaxConnections limits the connections of nodes and, separately, those of other keys. The default is 32768.
+	MaxConnections int
+	// MaxMemoryBytes limits each of: unanswered AccessNode requests, other unanswered requests,
+	// and queued replies. One connection may use a quarter of it. The default is 512 MiB.
+	MaxMemoryBytes int64
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
+}
+
+// Server dispatches the calls of authenticated connections to handlers.
+type Server struct {
+	options  ServerOptions
+	handlers [methodCount]atomic.Pointer[handler]
+
+	// AccessNode requests have their own budget, so that client load cannot starve Raft.
+	requestBytes     atomic.Int64
+	nodeRequestBytes atomic.Int64
+	replyBytes       atomic.Int64
+
+	overloadCounter         prometheus.Counter
+	handshakeFailureCounter prometheus.Counter
+	warningSampler          rate.Sometimes
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mu          sync.Mutex
+	listeners   []net.Listener
+	connections map[*serverConnection]struct{}
+	// admittedCounts counts authenticated connections by whether they belong to a node.
+	admittedCounts map[bool]int
+}
+
+// NewServer returns a server without handlers or listeners.
+func NewServer(options ServerOptions) *Server {
+	options.TLS = prepareTLS(options.TLS)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.MaxConnections = cmp.Or(options.MaxConnections, defaultMaxConnections)
+	options.MaxMemoryBytes = cmp.Or(options.MaxMemoryBytes, defaultMaxMemoryBytes)
+	s := &Server{
+		options:        options,
+		connections:    map[*serverConnection]struct{}{},
+		admittedCounts: map[bool]int{},
+		warningSampler: rate.Sometimes{First: 10, Interval: time.Second},
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.registerMetrics(promauto.With(options.Registerer))
+	return s
+}
+
+func (s *Server) registerMetrics(factory promauto.Factory) {
+	s.overloadCounter = factory.NewCounter(prometheus.CounterOpts{
+		Name: "cpstore_rpc_overloaded_total", Help: "Requests refused because a memory limit was reached."})
+	s.handshakeFailureCounter = factory.NewCounter(prometheus.CounterOpts{
+		Name: "cpstore_rpc_handshake_failures_total", Help: "Connections that failed to authenticate."})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cpstore_rpc_request_bytes", Help: "Memory charged to unanswered requests."},
+		func() float64 { return float64(s.requestBytes.Load() + s.nodeRequestBytes.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cpstore_rpc_reply_bytes", Help: "Memory charged to queued replies."},
+		func() float64 { return float64(s.replyBytes.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cpstore_rpc_connections", Help: "Open inbound connections."},
+		func() float64 {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return float64(len(s.connections))
+		})
+}
+
+// handshakeSlot tracks one handshake in progress.
+type handshakeSlot struct {
+	conn      net.Conn
+	startTime time.Time
+	done      chan struct{}
+}
+
+// vacate waits for the slot's handshake to end, and aborts it after its grace period.
+func (h *handshakeSlot) vacate(ctx context.Context) {
+	if h.conn == nil {
+		return
+	}
+	select {
+	case <-h.done:
+		return
+	default:
+	}
+	select {
+	case <-h.done:
+	case <-ctx.Done():
+	case <-time.After(handshakeGracePeriod - time.Since(h.startTime)):
+		_ = h.conn.Close()
+	}
+}
+
+// Serve accepts connections until Close, which also closes listener and makes Serve return nil.
+func (s *Server) Serve(listener net.Listener) error {
+	s.mu.Lock()
+	s.listeners = append(s.listeners, listener)
+	s.mu.Unlock()
+	defer listener.Close()
+	slots := make([]handshakeSlot, maxHandshakes)
+	for slotIndex := 0; s.ctx.Err() == nil; {
+		conn, err := listener.Accept()
+		switch {
+		case err == nil:
+			slot := &slots[slotIndex]
+			slotIndex = (slotIndex + 1) % maxHandshakes
+			slot.vacate(s.ctx)
+			*slot = handshakeSlot{conn: conn, startTime: time.Now(), done: make(chan struct{})}
+			s.startConnection(conn, slot.done)
+		case s.ctx.Err() != nil:
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			// For example, the process has run out of file descriptors.
+			s.logWarning("accept failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+	return nil
+}
+
+func (s *Server) startConnection(conn net.Conn, handshakeDone chan<- struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		_ = conn.Close()
+		return
+	}
+	c := newServerConnection(s, conn)
+	s.connections[c] = struct{}{}
+	s.goroutines.Go(func() {
+		err := c.runHandshake()
+		close(handshakeDone)
+		if err != nil {
+			s.handshakeFailureCounter.Inc()
+			if protocol.GetCode(err) != protocol.Code_INTERNAL {
+				s.logWarning("refused connection", "remote_address", conn.RemoteAddr(), "error", err)
+			}
+			s.removeConnection(c)
+			return
+		}
+		// A new goroutine does not inherit the large stack of the TLS handshake.
+		s.goroutines.Go(func() {
+			c.serve()
+			s.removeConnection(c)
+		})
+	})
+}
+
+func (s *Server) admitConnection(c *serverConnection) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.admittedCounts[c.isNode()] >= s.options.MaxConnections {
+		return protocol.Errorf(protocol.Code_OVERLOADED, "the server has reached its limit of %d connections", s.options.MaxConnections)
+	}
+	s.admittedCounts[c.isNode()]++
+	c.isAdmitted = true
+	return nil
+}
+
+func (s *Server) removeConnection(c *serverConnection) {
+	c.close()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.connections, c)
+	if c.isAdmitted {
+		s.admittedCounts[c.isNode()]--
+	}
+}
+
+// CloseConnections closes the connections whose key matches, including those that are being verified.
+func (s *Server) CloseConnections(match func(keyID string) bool) {
+	for c, keyID := range s.listConnections() {
+		if keyID != "" && match(keyID) {
+			c.close()
+		}
+	}
+}
+
+func (s *Server) listConnections() map[*serverConnection]string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	keyIDs := make(map[*serverConnection]string, len(s.connections))
+	for c := range s.connections {
+		keyIDs[c] = c.keyID
+	}
+	return keyIDs
+}
+
+// Close closes the listeners and connections and waits for running handlers. Later replies are discarded.
+func (s *Server) Close() {
+	s.mu.Lock()
+	s.cancel()
+	listeners := s.listeners
+	s.mu.Unlock()
+	for _, listener := range listeners {
+		_ = listener.Close()
+	}
+	for c := range s.listConnections() {
+		c.close()
+	}
+	s.goroutines.Wait()
+}
+
+func (s *Server) logWarning(message string, attributes ...any) {
+	s.warningSampler.Do(func() { s.options.Logger.Warn(message, attributes...) })
+}

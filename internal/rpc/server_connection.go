@@ -1,0 +1,254 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	// A request is charged for its payload, its decoded message and the state of its handler.
+	requestOverheadBytes   = 4 << 10
+	messageExpansionFactor = 4
+	// guaranteedBytes of requests, and of replies, are available to a connection whatever the others use.
+	guaranteedBytes = 96 << 10
+	// A request of at least largeRequestBytes waits up to admissionTimeout for memory, which slows
+	// its sender down; a smaller one is refused at once. It must arrive within largeRequestTimeout.
+	largeRequestBytes   = 256 << 10
+	admissionTimeout    = 3 * time.Second
+	admissionInterval   = 5 * time.Millisecond
+	largeRequestTimeout = 2 * time.Minute
+	// keepAliveInterval spaces the unsolicited pongs sent while pings are stuck behind a request.
+	keepAliveInterval = 50 * time.Millisecond
+	// closeLinger lets the peer read a kindClose frame before the connection is reset.
+	closeLinger = time.Second
+)
+
+// serverConnection is an inbound connection.
+type serverConnection struct {
+	server *Server
+	socket *socket
+	sender *sender
+	reader frameReader
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	// Written during the handshake, under Server.mu.
+	keyID      string
+	isAdmitted bool
+
+	requestBytes atomic.Int64
+	callCount    atomic.Int64
+	// drained wakes the read goroutine while isPaused.
+	isPaused atomic.Bool
+	drained  chan struct{}
+
+	// Owned by the read goroutine.
+	isCorked      bool
+	keepAliveTime time.Time
+}
+
+func newServerConnection(server *Server, conn net.Conn) *serverConnection {
+	c := &serverConnection{server: server, socket: newSocket(conn, nil), drained: make(chan struct{}, 1)}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.sender = newSender(func(error) { c.close() })
+	c.sender.onDrain = func(costBytes int) {
+		server.replyBytes.Add(int64(-costBytes))
+		if c.isPaused.Load() {
+			notify(c.drained)
+		}
+	}
+	return c
+}
+
+// notify wakes the receiver of a buffered channel without blocking.
+func notify(events chan<- struct{}) {
+	select {
+	case events <- struct{}{}:
+	default:
+	}
+}
+
+func (c *serverConnection) isNode() bool { return c.keyID == NodeKeyID }
+
+func (c *serverConnection) close() {
+	c.cancel()
+	_ = c.socket.Close()
+	c.sender.close()
+}
+
+func (c *serverConnection) runHandshake() error {
+	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
+	defer cancel()
+	_ = c.socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	options := &c.server.options
+	stream, err := startServerTLS(c.socket, options.TLS)
+	var acceptance *protocol.Handshake
+	if err == nil {
+		acceptance, err = verifyClient(ctx, stream, options.ClusterID, c.getSecrets)
+	}
+	if err == nil {
+		err = c.server.admitConnection(c)
+	}
+	if err != nil {
+		if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal {
+			_ = writeHandshake(stream, &protocol.Handshake{Error: refusal})
+		}
+		return err
+	}
+	if err := writeHandshake(stream, acceptance); err != nil {
+		return err
+	}
+	c.reader = frameReader{stream: stream, onProgress: c.sendKeepAlive}
+	c.socket.beforeReceive = c.uncork
+	err = c.socket.SetDeadline(time.Time{})
+	c.sender.start(c.socket, stream)
+	return err
+}
+
+// getSecrets records the key first, so that a concurrent revocation either refuses or closes the connection.
+func (c *serverConnection) getSecrets(ctx context.Context, keyID string) ([]string, error) {
+	c.server.mu.Lock()
+	c.keyID = keyID
+	c.server.mu.Unlock()
+	return c.server.options.GetSecrets(ctx, keyID)
+}
+
+func (c *serverConnection) serve() {
+	var err error
+	for err == nil {
+		err = c.serveFrame()
+	}
+	if violation, isViolation := errors.AsType[*protocol.Error](err); isViolation {
+		c.server.logWarning("closing connection", "remote_address", c.socket.RemoteAddr(), "key_id", c.keyID, "error", err)
+		c.send(newControlFrame(kindClose, violation), flushAsync)
+		_ = c.socket.SetReadDeadline(time.Now().Add(closeLinger))
+		_ = c.reader.discardBody(prefix{messageBytes: MaxMessageBytes, payloadBytes: MaxPayloadBytes})
+	}
+}
+
+func (c *serverConnection) serveFrame() error {
+	if err := c.waitForReplyRoom(); err != nil {
+		return err
+	}
+	p, err := c.reader.readPrefix()
+	switch {
+	case err != nil:
+		return err
+	case p.kind == kindPing:
+		c.send(newControlFrame(kindPong, nil), flushInline)
+		return nil
+	case p.kind != kindRequest && p.kind != kindOneWay:
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "frame of kind %d is not valid from a client", p.kind)
+	}
+	c.keepAliveTime = time.Time{}
+	if p.getBodyBytes() >= largeRequestBytes {
+		_ = c.socket.SetReadDeadline(time.Now().Add(largeRequestTimeout))
+		defer c.socket.SetReadDeadline(time.Time{}) //nolint:errcheck // The next read reports a closed connection.
+	}
+	return c.serveRequest(p)
+}
+
+func (c *serverConnection) serveRequest(p prefix) error {
+	call := &Call{connection: c, id: p.callID, isOneWay: p.kind == kindOneWay}
+	c.callCount.Add(1)
+	handler, err := c.server.findHandler(p.method, c.keyID)
+	if err == nil {
+		err = c.admitRequest(call, p, handler.access)
+	}
+	if err != nil {
+		call.Fail(err)
+		return c.reader.discardBody(p)
+	}
+	message, payload, err := c.reader.readBody(p)
+	if err != nil {
+		call.finish()
+		return err
+	}
+	call.payload = payload
+	if !c.isCorked {
+		c.isCorked = true
+		c.sender.cork()
+	}
+	handler.dispatch(call, message.GetBytes())
+	message.Release()
+	return nil
+}
+
+// uncork writes, in one batch, the replies to the requests handled since the last system call.
+func (c *serverConnection) uncork() {
+	if c.isCorked {
+		c.isCorked = false
+		c.sender.uncork()
+	}
+}
+
+func (c *serverConnection) send(f *frame, mode flushMode) {
+	c.server.replyBytes.Add(int64(f.costBytes))
+	c.sender.send(f, mode)
+}
+
+func (c *serverConnection) sendKeepAlive() {
+	now := time.Now()
+	if c.keepAliveTime.IsZero() {
+		c.keepAliveTime = now
+	} else if now.Sub(c.keepAliveTime) >= keepAliveInterval && c.sender.queuedBytes.Load() == 0 {
+		c.keepAliveTime = now
+		c.send(newControlFrame(kindPong, nil), flushInline)
+	}
+}
+
+// hasRoom reports whether a connection that uses usedBytes of a budget, whose total use is totalBytes, may add costBytes.
+func (s *Server) hasRoom(usedBytes, totalBytes, costBytes int64) bool {
+	limit := s.options.MaxMemoryBytes
+	return usedBytes+costBytes <= guaranteedBytes || usedBytes < limit/4 && totalBytes < limit
+}
+
+func (c *serverConnection) admitRequest(call *Call, p prefix, access Access) error {
+	budget := &c.server.requestBytes
+	if access == AccessNode {
+		budget = &c.server.nodeRequestBytes
+	}
+	costBytes := int64(requestOverheadBytes + messageExpansionFactor*p.messageBytes + p.payloadBytes)
+	for waitTime := time.Duration(0); !c.server.hasRoom(c.requestBytes.Load(), budget.Load(), costBytes); waitTime += admissionInterval {
+		if p.getBodyBytes() < largeRequestBytes || waitTime >= admissionTimeout || c.ctx.Err() != nil {
+			c.server.overloadCounter.Inc()
+			return protocol.Errorf(protocol.Code_OVERLOADED, "server is overloaded: unanswered requests hold %d bytes, %d of them on this connection",
+				budget.Load(), c.requestBytes.Load())
+		}
+		c.uncork()
+		c.sendKeepAlive()
+		time.Sleep(admissionInterval)
+	}
+	budget.Add(costBytes)
+	c.requestBytes.Add(costBytes)
+	call.budget, call.costBytes = budget, costBytes
+	return nil
+}
+
+// waitForReplyRoom stops reading requests while the peer is behind in reading replies.
+// Such a peer has data to read, so it does not miss the answers to its pings.
+func (c *serverConnection) waitForReplyRoom() error {
+	for c.hasReplyBacklog() {
+		c.uncork()
+		c.isPaused.Store(true)
+		if c.hasReplyBacklog() {
+			select {
+			case <-c.drained:
+			case <-c.ctx.Done():
+			}
+		}
+		c.isPaused.Store(false)
+	}
+	// Buffered requests of a closed connection must not run: its key may have been revoked.
+	return c.ctx.Err()
+}
+
+func (c *serverConnection) hasReplyBacklog() bool {
+	queuedBytes, limit := c.sender.queuedBytes.Load(), c.server.options.MaxMemoryBytes
+	return queuedBytes > guaranteedBytes && (queuedBytes > limit/32 || c.server.replyBytes.Load() > limit/2) && c.ctx.Err() == nil
+}

@@ -1,0 +1,253 @@
+package rpc
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/curlew-genomics/cpstore/internal/buffer"
+)
+
+const (
+	readBufferBytes = 80 << 10
+	// portableReadBufferBytes is small because a connection without a file descriptor keeps its buffer while it waits.
+	portableReadBufferBytes = 4 << 10
+	// rawSyscallBytes is the size up to which a non-blocking transfer is too short to tell the scheduler about.
+	rawSyscallBytes = 256 << 10
+	// writeTimeout closes a connection whose peer has stopped reading.
+	writeTimeout = 30 * time.Second
+	// maxStagedBytes stops a TLS peer from requesting key updates without reading the answers.
+	maxStagedBytes = 1 << 20
+)
+
+// socket is the layer below TLS. It buffers reads in memory that it holds only while
+// there is unread data, and offers non-blocking writes if the connection has a file descriptor.
+type socket struct {
+	net.Conn
+	rawConn syscall.RawConn // Nil without a file descriptor.
+
+	// beforeReceive, if set, is called when the buffered data is used up.
+	beforeReceive func()
+	// receiveCount grows whenever data arrives.
+	receiveCount *atomic.Uint64
+
+	// Owned by the reading goroutine.
+	readBuffer   *buffer.Buffer
+	unread       []byte
+	readCallback func(fd uintptr) bool
+	readTarget   []byte
+	readCount    int
+	readErrno    syscall.Errno
+
+	// Owned by the flushing goroutine.
+	writeCallback func(fd uintptr) bool
+	writeVectors  []syscall.Iovec
+	writeCount    int
+	writeErrno    syscall.Errno
+
+	// After the handshake, Write only appends to staged, so TLS never blocks and a batch of records takes one system call.
+	isStaging bool
+	stagedMu  sync.Mutex
+	staged    *buffer.Buffer
+}
+
+func newSocket(conn net.Conn, receiveCount *atomic.Uint64) *socket {
+	s := &socket{Conn: conn, receiveCount: receiveCount}
+	// A wrapper that embeds a TCPConn may rely on seeing every Read and Write, so only the concrete type qualifies.
+	if tcpConn, isTCP := conn.(*net.TCPConn); isTCP {
+		s.rawConn, _ = tcpConn.SyscallConn()
+		s.readCallback, s.writeCallback = s.readDescriptor, s.writeDescriptor
+	}
+	return s
+}
+
+// Read returns buffered data, or waits for more. A large target receives it directly.
+func (s *socket) Read(target []byte) (int, error) {
+	if len(s.unread) == 0 {
+		if len(target) >= readBufferBytes/2 {
+			return s.receive(target)
+		}
+		if _, err := s.receive(nil); err != nil {
+			return 0, err
+		}
+	}
+	readCount := copy(target, s.unread)
+	s.unread = s.unread[readCount:]
+	return readCount, nil
+}
+
+func (s *socket) peekByte() (byte, error) {
+	if len(s.unread) == 0 {
+		if _, err := s.receive(nil); err != nil {
+			return 0, err
+		}
+	}
+	return s.unread[0], nil
+}
+
+// receive waits for at least one byte and reads into target or, if that is nil, into unread.
+func (s *socket) receive(target []byte) (readCount int, err error) {
+	s.releaseReadBuffer()
+	if s.beforeReceive != nil {
+		s.beforeReceive()
+	}
+	switch {
+	case s.rawConn != nil:
+		s.readTarget = target
+		err = s.rawConn.Read(s.readCallback)
+		s.readTarget, readCount = nil, s.readCount
+		if err == nil && s.readErrno != 0 {
+			err = s.readErrno
+		} else if err == nil && readCount == 0 {
+			err = io.EOF
+		}
+	case target != nil:
+		readCount, err = io.ReadAtLeast(s.Conn, target, 1)
+	default:
+		s.readBuffer = buffer.Get(portableReadBufferBytes)
+		readCount, err = io.ReadAtLeast(s.Conn, s.readBuffer.Bytes, 1)
+	}
+	if err != nil {
+		s.releaseReadBuffer()
+		return 0, err
+	}
+	if target == nil {
+		s.unread = s.readBuffer.Bytes[:readCount]
+	}
+	if s.receiveCount != nil {
+		s.receiveCount.Add(1)
+	}
+	return readCount, nil
+}
+
+func (s *socket) releaseReadBuffer() {
+	s.readBuffer.Release()
+	s.readBuffer, s.unread = nil, nil
+}
+
+func (s *socket) readDescriptor(fd uintptr) bool {
+	target := s.readTarget
+	if target == nil {
+		s.readBuffer = buffer.Get(readBufferBytes)
+		target = s.readBuffer.Bytes
+	}
+	s.readCount, s.readErrno = transfer(syscall.SYS_READ, fd, unsafe.Pointer(&target[0]), len(target), len(target))
+	if s.readErrno == syscall.EAGAIN {
+		s.releaseReadBuffer()
+		return false
+	}
+	return true
+}
+
+// transfer runs read or writev on a non-blocking descriptor. For short transfers it bypasses the
+// scheduler, which would otherwise wake its monitor thread and hand the processor to another thread.
+func transfer(trap, fd uintptr, elements unsafe.Pointer, elementCount, byteCount int) (int, syscall.Errno) {
+	for {
+		var result uintptr
+		var errno syscall.Errno
+		if byteCount <= rawSyscallBytes {
+			result, _, errno = syscall.RawSyscall(trap, fd, uintptr(elements), uintptr(elementCount))
+		} else {
+			result, _, errno = syscall.Syscall(trap, fd, uintptr(elements), uintptr(elementCount))
+		}
+		if errno == 0 {
+			return int(result), 0
+		}
+		if errno != syscall.EINTR {
+			return 0, errno
+		}
+	}
+}
+
+// addVector appends a non-empty piece to the next writeVectorsNow.
+func (s *socket) addVector(piece []byte) {
+	vector := syscall.Iovec{Base: &piece[0]}
+	vector.SetLen(len(piece))
+	s.writeVectors = append(s.writeVectors, vector)
+}
+
+// writeVectorsNow writes as much of the added pieces as the kernel accepts without blocking, and forgets them.
+func (s *socket) writeVectorsNow() (int, error) {
+	err := s.rawConn.Write(s.writeCallback)
+	clear(s.writeVectors)
+	s.writeVectors = s.writeVectors[:0]
+	switch {
+	case err != nil:
+		return 0, err
+	case s.writeErrno != 0 && s.writeErrno != syscall.EAGAIN:
+		return 0, s.writeErrno
+	}
+	return s.writeCount, nil
+}
+
+func (s *socket) writeDescriptor(fd uintptr) bool {
+	byteCount := 0
+	for _, vector := range s.writeVectors {
+		byteCount += int(vector.Len)
+	}
+	s.writeCount, s.writeErrno = transfer(syscall.SYS_WRITEV, fd, unsafe.Pointer(&s.writeVectors[0]), len(s.writeVectors), byteCount)
+	return true
+}
+
+func (s *socket) waitUntilWritable() error {
+	// A deadline can only fail to be set on a closed connection, which the write reports.
+	_ = s.SetWriteDeadline(time.Now().Add(writeTimeout))
+	defer s.SetWriteDeadline(time.Time{}) //nolint:errcheck // As above.
+	return s.rawConn.Write(func(fd uintptr) bool {
+		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
+		return readyCount > 0 || err != nil
+	})
+}
+
+func (s *socket) writeBlocking(data []byte) error {
+	_ = s.SetWriteDeadline(time.Now().Add(writeTimeout))
+	defer s.SetWriteDeadline(time.Time{}) //nolint:errcheck // See waitUntilWritable.
+	_, err := s.Conn.Write(data)
+	return err
+}
+
+// Write blocks during the handshake, and afterwards appends to the staged bytes.
+func (s *socket) Write(data []byte) (int, error) {
+	if !s.isStaging {
+		return s.Conn.Write(data)
+	}
+	s.stagedMu.Lock()
+	defer s.stagedMu.Unlock()
+	if len(s.staged.GetBytes()) > maxStagedBytes {
+		return 0, errors.New("peer does not read TLS control messages")
+	}
+	s.reserveStagedLocked(len(data))
+	s.staged.Bytes = append(s.staged.Bytes, data...)
+	return len(data), nil
+}
+
+// reserveStaged makes room for byteCount more staged bytes.
+func (s *socket) reserveStaged(byteCount int) {
+	s.stagedMu.Lock()
+	defer s.stagedMu.Unlock()
+	s.reserveStagedLocked(byteCount)
+}
+
+func (s *socket) reserveStagedLocked(byteCount int) {
+	if data := s.staged.GetBytes(); s.staged == nil || cap(data)-len(data) < byteCount {
+		grown := buffer.Get(len(data) + byteCount)
+		grown.Bytes = append(grown.Bytes[:0], data...)
+		s.staged.Release()
+		s.staged = grown
+	}
+}
+
+func (s *socket) takeStaged() *buffer.Buffer {
+	s.stagedMu.Lock()
+	defer s.stagedMu.Unlock()
+	staged := s.staged
+	s.staged = nil
+	return staged
+}
