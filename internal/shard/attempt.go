@@ -1,0 +1,174 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/shard/row"
+)
+
+// An attempt is accepted while it has a row in tableAttempts. Without one, it is
+// dead if it has a row in tableDeadAttempts or is below the horizon, and pending
+// otherwise. The only transitions are from pending to accepted, and to dead.
+
+// getAttempt returns the row of an accepted attempt, or nil.
+func (r *reader) getAttempt(attemptID []byte) *row.Attempt {
+	attempt := &row.Attempt{}
+	if !r.getRow(r.makeAttemptKey(attemptID), attempt) {
+		return nil
+	}
+	if attempt.Stripe != nil {
+		attempt.Stripe.AttemptId = slices.Clone(attemptID)
+	}
+	return attempt
+}
+
+// findOwner returns the row that holds the stripe of an original or a repair attempt, or nil.
+func (r *reader) findOwner(attemptID []byte) *row.Attempt {
+	attempt := r.getAttempt(attemptID)
+	if attempt != nil && attempt.Stripe == nil {
+		return r.getAttempt(attempt.OriginalAttemptId)
+	}
+	return attempt
+}
+
+func (t *transaction) saveAttempt(attempt *row.Attempt) {
+	attemptID := attempt.Stripe.AttemptId
+	attempt.Stripe.AttemptId = nil
+	t.setRow(t.makeAttemptKey(attemptID), attempt)
+	attempt.Stripe.AttemptId = attemptID
+}
+
+func (r *reader) hasDeadRow(attemptID []byte) bool {
+	return r.getRow(r.makeKey(tableDeadAttempts).addBytes(attemptID), nil)
+}
+
+// isAttemptPending is the abort fence.
+func (t *transaction) isAttemptPending(attemptID []byte) bool {
+	issuedUnixMs := decodeUnixMilli(attemptID)
+	isDead := issuedUnixMs < t.state.HorizonUnixMs || (issuedUnixMs <= t.newestDeadAttemptMs && t.hasDeadRow(attemptID))
+	return !isDead && !t.getRow(t.makeAttemptKey(attemptID), nil)
+}
+
+// fenceAttempt returns nil if the entry may accept an attempt that was staged on diskIDs.
+func (t *transaction) fenceAttempt(attemptID []byte, diskIDs []uint32) *protocol.Error {
+	if !t.isAttemptPending(attemptID) {
+		return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED, "attempt %x was aborted, has expired or was already used", attemptID)
+	}
+	for _, diskID := range diskIDs {
+		if _, isFenced := t.stats.FencedDisks[diskID]; isFenced {
+			t.recordDeadAttempt(attemptID)
+			return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED, "attempt %x uses disk %d, which is draining or removed", attemptID, diskID)
+		}
+	}
+	return t.checkIssueTime("attempt", attemptID, decodeUnixMilli(attemptID))
+}
+
+// abortAttempt makes a pending attempt dead. It queues no deletes: the storage
+// servers keep asking about a fragment until its verdict is no longer pending.
+func (t *transaction) abortAttempt(attemptID []byte) {
+	if t.isAttemptPending(attemptID) {
+		t.recordDeadAttempt(attemptID)
+	}
+}
+
+func (t *transaction) recordDeadAttempt(attemptID []byte) {
+	if issuedUnixMs := decodeUnixMilli(attemptID); issuedUnixMs >= t.state.HorizonUnixMs {
+		t.setBytes(t.makeKey(tableDeadAttempts).addBytes(attemptID), nil)
+		t.newestDeadAttemptMs = max(t.newestDeadAttemptMs, issuedUnixMs)
+	}
+}
+
+// dropAttempt makes an accepted attempt dead.
+func (t *transaction) dropAttempt(attemptID []byte) {
+	t.deleteRow(t.makeAttemptKey(attemptID))
+	t.recordDeadAttempt(attemptID)
+}
+
+// condemnAttempt queues the deletion of every copy of a stripe. attempt may be nil.
+func (t *transaction) condemnAttempt(attempt *row.Attempt) {
+	if attempt == nil {
+		return
+	}
+	for fragmentIndex, diskID := range attempt.Stripe.DiskIds {
+		fragmentID := attempt.Stripe.FragmentID(fragmentIndex)
+		t.queueDelete(diskID, fragmentID[:])
+	}
+	for _, retired := range attempt.RetiredCopies {
+		t.queueDelete(retired.DiskId, retired.FragmentId)
+	}
+	for _, repairAttemptID := range listRepairAttempts(attempt) {
+		t.dropAttempt(repairAttemptID[:])
+	}
+	t.dropAttempt(attempt.Stripe.AttemptId)
+}
+
+// listRepairAttempts returns the distinct repair attempts that staged a retained copy of the stripe.
+func listRepairAttempts(attempt *row.Attempt) []protocol.AttemptID {
+	var ids []protocol.AttemptID
+	addID := func(encoded []byte) {
+		if id := protocol.AttemptID(encoded); !bytes.Equal(id[:], attempt.Stripe.AttemptId) && !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	for _, replacement := range attempt.Stripe.Replacements {
+		addID(replacement.AttemptId)
+	}
+	for _, retired := range attempt.RetiredCopies {
+		addID(retired.FragmentId)
+	}
+	return ids
+}
+
+// isCopyRetained reports whether the stripe of attempt references a copy, or readers may still use it.
+func isCopyRetained(attempt *row.Attempt, diskID uint32, fragmentID protocol.FragmentID) bool {
+	stripe, fragmentIndex := attempt.GetStripe(), fragmentID.Index()
+	if fragmentIndex < len(stripe.GetDiskIds()) && stripe.DiskIds[fragmentIndex] == diskID && stripe.FragmentID(fragmentIndex) == fragmentID {
+		return true
+	}
+	return slices.ContainsFunc(attempt.GetRetiredCopies(), func(retired *row.Copy) bool {
+		return retired.DiskId == diskID && protocol.FragmentID(retired.FragmentId) == fragmentID
+	})
+}
+
+// GetVerdicts returns the verdict on each of a disk's fragments, all of which belong to this shard.
+func (s *Shard) GetVerdicts(db *pebble.DB, diskID uint32, fragmentIDs []protocol.FragmentID) ([]protocol.Verdict, error) {
+	verdicts, err := runQuery(s, db, func(r *reader) ([]protocol.Verdict, error) {
+		verdicts := make([]protocol.Verdict, len(fragmentIDs))
+		for index := range fragmentIDs {
+			if isCopyRetained(r.findOwner(fragmentIDs[index][:protocol.AttemptIDSize]), diskID, fragmentIDs[index]) {
+				verdicts[index] = protocol.Verdict_VERDICT_KEEP
+			}
+		}
+		return verdicts, nil
+	})
+	if err != nil || !slices.Contains(verdicts, protocol.Verdict_VERDICT_PENDING) {
+		return verdicts, err
+	}
+	// The horizon comes from the same snapshot as the absence of a row, so a
+	// replica whose rows are being removed answers pending, not dead.
+	return runSnapshotQuery(s, db, func(r *reader) ([]protocol.Verdict, error) {
+		state := &row.State{}
+		r.getRow(r.makeKey(tableState), state)
+		for index, verdict := range verdicts {
+			if verdict == protocol.Verdict_VERDICT_PENDING {
+				verdicts[index] = r.computeVerdict(diskID, fragmentIDs[index], state.HorizonUnixMs)
+			}
+		}
+		return verdicts, nil
+	})
+}
+
+func (r *reader) computeVerdict(diskID uint32, fragmentID protocol.FragmentID, horizonUnixMs int64) protocol.Verdict {
+	attemptID := fragmentID.AttemptID()
+	switch attempt := r.findOwner(attemptID[:]); {
+	case isCopyRetained(attempt, diskID, fragmentID):
+		return protocol.Verdict_VERDICT_KEEP
+	case attempt != nil || attemptID.UnixMilli() < horizonUnixMs || r.hasDeadRow(attemptID[:]):
+		return protocol.Verdict_VERDICT_DEAD
+	}
+	return protocol.Verdict_VERDICT_PENDING
+}

@@ -1,0 +1,125 @@
+package shard
+
+import (
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// DeleteQueue summarizes the condemned fragments that a disk has not acknowledged.
+// A sequence number is the log index of the entry that condemned them.
+type DeleteQueue struct {
+	FragmentCount uint64
+	// FirstSequence is the lowest unacknowledged sequence number.
+	FirstSequence uint64
+}
+
+func (s *Shard) loadDisks(r *reader) {
+	s.stats.FencedDisks, s.deleteQueues = map[uint32]protocol.State{}, map[uint32]DeleteQueue{}
+	s.hasDeleteQueuesChanged = true
+	for key, value := range r.scanPrefix(r.makeKey(tableFencedDisks)) {
+		s.stats.FencedDisks[binary.BigEndian.Uint32(r.trimTable(key))] = protocol.State(value[0])
+	}
+	for key, value := range r.scanPrefix(r.makeKey(tableDeletes)) {
+		s.countDeletes(binary.BigEndian.Uint32(r.trimTable(key)), decodeSequence(key), value)
+	}
+}
+
+func decodeSequence(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
+
+func (s *Shard) countDeletes(diskID uint32, sequence uint64, fragmentIDs []byte) {
+	queue, exists := s.deleteQueues[diskID]
+	if !exists {
+		queue.FirstSequence = sequence
+	}
+	queue.FragmentCount += uint64(len(fragmentIDs) / protocol.FragmentIDSize)
+	s.deleteQueues[diskID], s.hasDeleteQueuesChanged = queue, true
+}
+
+func (t *transaction) queueDelete(diskID uint32, fragmentID []byte) {
+	if t.deletes == nil {
+		t.deletes = map[uint32][]byte{}
+	}
+	t.deletes[diskID] = append(t.deletes[diskID], fragmentID...)
+}
+
+// flushDeletes writes one queue row per disk.
+func (t *transaction) flushDeletes() {
+	if len(t.deletes) == 0 {
+		return
+	}
+	for _, diskID := range slices.Sorted(maps.Keys(t.deletes)) {
+		if t.stats.FencedDisks[diskID] != protocol.State_STATE_REMOVED {
+			t.setBytes(t.makeKey(tableDeletes).addUint32(diskID).addUint64(t.index), t.deletes[diskID])
+			t.countDeletes(diskID, t.index, t.deletes[diskID])
+		}
+	}
+}
+
+func (p keyspace) makeDeleteBounds(diskID uint32, firstSequence uint64) (start, end rowKey) {
+	start = p.makeKey(tableDeletes).addUint32(diskID)
+	end = start.computeEnd()
+	return start.addUint64(firstSequence), end
+}
+
+// dropDeletes removes a disk's queue rows up to and including lastSequence.
+func (t *transaction) dropDeletes(diskID uint32, lastSequence uint64) {
+	queue, exists := t.deleteQueues[diskID]
+	if !exists {
+		return
+	}
+	t.hasDeleteQueuesChanged = true
+	for key, value := range t.scanRange(t.makeDeleteBounds(diskID, queue.FirstSequence)) {
+		if queue.FirstSequence = decodeSequence(key); queue.FirstSequence > lastSequence {
+			t.deleteQueues[diskID] = queue
+			return
+		}
+		queue.FragmentCount -= uint64(len(value) / protocol.FragmentIDSize)
+		t.deleteRow(key)
+	}
+	delete(t.deleteQueues, diskID)
+}
+
+func (t *transaction) applyFenceDisks(fence *protocol.FenceDisks) {
+	t.stats.FencedDisks = maps.Clone(t.stats.FencedDisks)
+	fenceDisk := func(diskID uint32, state protocol.State) {
+		if t.stats.FencedDisks[diskID] < state {
+			t.stats.FencedDisks[diskID] = state
+			t.setBytes(t.makeKey(tableFencedDisks).addUint32(diskID), []byte{byte(state)})
+		}
+	}
+	for _, diskID := range fence.DrainingDiskIds {
+		fenceDisk(diskID, protocol.State_STATE_DRAINING)
+	}
+	for _, diskID := range fence.RemovedDiskIds {
+		fenceDisk(diskID, protocol.State_STATE_REMOVED)
+		t.dropDeletes(diskID, math.MaxUint64)
+	}
+}
+
+// ReadDeleteQueue returns the concatenated IDs of a disk's oldest condemned
+// fragments above afterSequence, and the sequence number that acknowledges them
+// (afterSequence if there are none). It returns whole rows, so it exceeds limit
+// fragments only if the first row does; a row holds about 2,000 at most.
+func (s *Shard) ReadDeleteQueue(db *pebble.DB, diskID uint32, afterSequence uint64, limit int) (fragmentIDs []byte, lastSequence uint64, err error) {
+	lastSequence = afterSequence
+	queue, exists := s.GetStats().DeleteQueues[diskID]
+	if !exists {
+		return nil, lastSequence, nil
+	}
+	fragmentIDs, err = runQuery(s, db, func(r *reader) (ids []byte, _ error) {
+		for key, value := range r.scanRange(r.makeDeleteBounds(diskID, max(queue.FirstSequence, afterSequence+1))) {
+			if len(ids) > 0 && len(ids)+len(value) > limit*protocol.FragmentIDSize {
+				break
+			}
+			ids, lastSequence = append(ids, value...), decodeSequence(key)
+		}
+		return ids, nil
+	})
+	return fragmentIDs, lastSequence, err
+}

@@ -1,0 +1,112 @@
+package shard
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// table is the key byte that follows the shard's prefix. docs/formats/shard.md specifies each table.
+type table byte
+
+const (
+	tableAttempts        table = 'a'
+	tableBuckets         table = 'b'
+	tableContents        table = 'c'
+	tableDeadAttempts    table = 'd'
+	tableOutcomeExpiries table = 'e'
+	tableFencedDisks     table = 'f'
+	tableGarbage         table = 'g'
+	tableClosedUploads   table = 'k'
+	tableMultipartTimers table = 'm'
+	tableOutcomesV7      table = 'o'
+	tableOutcomesV8      table = 'p'
+	tableDeletes         table = 'q'
+	tableReleases        table = 'r'
+	tableStageTimers     table = 't'
+	tableUploads         table = 'u'
+	tableVersions        table = 'v'
+	tableTombstones      table = 'w'
+	tableState           table = 'z'
+)
+
+// Sections of one content ID in tableContents. Those from sectionParts on exist only while the upload is open.
+const (
+	sectionExtents byte = iota + 1
+	sectionStripes
+	sectionParts
+	sectionPartNumbers
+	sectionClosedParts
+)
+
+// rowKey builds a Pebble key. Its methods append in place: clone a key before extending it twice.
+type rowKey []byte
+
+func (k rowKey) addByte(value byte) rowKey     { return append(k, value) }
+func (k rowKey) addBytes(value []byte) rowKey  { return append(k, value...) }
+func (k rowKey) addString(value string) rowKey { return append(k, value...) }
+func (k rowKey) addUint32(value uint32) rowKey { return binary.BigEndian.AppendUint32(k, value) }
+func (k rowKey) addUint64(value uint64) rowKey { return binary.BigEndian.AppendUint64(k, value) }
+
+const unixMilliSize = 6
+
+// addUnixMilli appends the time with which attempt IDs and UUIDv7s begin.
+func (k rowKey) addUnixMilli(unixMs int64) rowKey {
+	return k.addUint64(uint64(unixMs) << 16)[:len(k)+unixMilliSize]
+}
+
+func decodeUnixMilli(encoded []byte) int64 { return int64(binary.BigEndian.Uint64(encoded) >> 16) }
+
+// addScope appends a fixed-size identity of an object key.
+func (k rowKey) addScope(bucketID uint32, key string) rowKey {
+	return k.addUint32(bucketID).addUint64(xxh3.HashString(key))
+}
+
+// addEscaped appends value with each zero byte followed by 0xff, so that the
+// terminator {0, 0} sorts below every continuation.
+func (k rowKey) addEscaped(value string) rowKey {
+	for index := range len(value) {
+		if k = append(k, value[index]); value[index] == 0 {
+			k = append(k, 0xff)
+		}
+	}
+	return k
+}
+
+// computeEnd returns the lowest key above every key that begins with k.
+func (k rowKey) computeEnd() rowKey {
+	end := slices.Clone(k)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}
+
+// keyspace is a shard's key prefix.
+type keyspace []byte
+
+func (p keyspace) makeKey(table table) rowKey {
+	const typicalKeyBytes = 64
+	return append(append(make(rowKey, 0, typicalKeyBytes), p...), byte(table))
+}
+
+// trimTable returns the part of key after the table tag.
+func (p keyspace) trimTable(key []byte) []byte { return key[len(p)+1:] }
+
+func (p keyspace) makeVersionKey(bucketID uint32, key string) rowKey {
+	return p.makeKey(tableVersions).addUint32(bucketID).addString(key)
+}
+
+func (p keyspace) makeAttemptKey(attemptID []byte) rowKey {
+	return p.makeKey(tableAttempts).addBytes(attemptID)
+}
+
+func (p keyspace) makeUploadKey(bucketID uint32, key string, uploadID []byte) rowKey {
+	return p.makeKey(tableUploads).addUint32(bucketID).addEscaped(key).addByte(0).addByte(0).addBytes(uploadID)
+}
+
+func (p keyspace) makeContentKey(contentID uint64, section byte) rowKey {
+	return p.makeKey(tableContents).addUint64(contentID).addByte(section)
+}

@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/shard/row"
+)
+
+// Lookup returns the current version of a key with the stripes that overlap the
+// requested range; a range beyond the end has none. It ignores wait_ms and after_version.
+func (s *Shard) Lookup(db *pebble.DB, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+	lookUp := func(r *reader, isSnapshot bool) (*protocol.LookupResponse, error) {
+		version := r.getVersion(request.BucketId, request.Key)
+		if version == nil {
+			return nil, s.GetStats().newAbsentKeyError(request.BucketId, request.Key)
+		}
+		if !isSnapshot && version.ContentId != 0 && (request.Length > 0 || request.IncludeParts) {
+			return nil, nil
+		}
+		response := r.readRange(version, request.Offset, request.Length)
+		if request.IncludeParts && version.Object.PartCount > 0 {
+			for key, value := range r.scanPrefix(r.makeContentKey(version.ContentId, sectionExtents)) {
+				part := &protocol.Part{}
+				r.decodeRow(key, value, part)
+				response.Parts = append(response.Parts, part)
+			}
+		}
+		return response, nil
+	}
+	// Most lookups read one row, and need no snapshot.
+	response, err := runQuery(s, db, func(r *reader) (*protocol.LookupResponse, error) { return lookUp(r, false) })
+	if response != nil || err != nil {
+		return response, err
+	}
+	return runSnapshotQuery(s, db, func(r *reader) (*protocol.LookupResponse, error) { return lookUp(r, true) })
+}
+
+func (r *reader) readRange(version *row.Version, offset, length uint64) *protocol.LookupResponse {
+	response := &protocol.LookupResponse{Object: version.Object, TagsRevision: version.TagsRevision}
+	if length == 0 {
+		return response
+	}
+	response.InlineData = version.InlineData
+	switch size := version.Object.Size; {
+	case offset >= size:
+	case version.Stripe != nil:
+		response.Stripes = []*protocol.Stripe{version.Stripe}
+	case version.ContentId != 0:
+		response.Stripes = r.readStripes(version.ContentId, offset, offset+min(length, size-offset))
+	}
+	return response
+}
+
+// readStripes returns the first MaxLookupStripes stripes that overlap [offset, endOffset) of a committed content.
+func (r *reader) readStripes(contentID, offset, endOffset uint64) (stripes []*protocol.Stripe) {
+	extents := r.makeContentKey(contentID, sectionExtents)
+	for key, value := range r.scanRange(r.makeContentKey(contentID, sectionExtents).addUint64(offset+1), extents.computeEnd()) {
+		part := &protocol.Part{}
+		r.decodeRow(key, value, part)
+		partOffset := binary.BigEndian.Uint64(key[len(extents):]) - part.Size
+		for _, attemptID := range r.scanRange(r.makeStripeBounds(contentID, part.PartId, offset-min(offset, partOffset))) {
+			stripe := r.getAttempt(attemptID).GetStripe()
+			if stripe == nil {
+				r.recordError(protocol.Errorf(protocol.Code_INTERNAL, "content %d references attempt %x, which has no row", contentID, attemptID))
+				return nil
+			}
+			stripe.Offset += partOffset
+			stripes = append(stripes, stripe)
+			if stripe.Offset+uint64(stripe.Size) >= endOffset || len(stripes) == protocol.MaxLookupStripes {
+				return stripes
+			}
+		}
+	}
+	return stripes
+}

@@ -1,0 +1,87 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	// MaxTickElapsedMs is the most by which one tick advances shard time.
+	MaxTickElapsedMs = 1000
+	// maxRowsPerQueue bounds the rows of each queue that one tick processes.
+	maxRowsPerQueue = 1024
+	// maxTrimIntervalMs spaces a shard's range tombstones.
+	maxTrimIntervalMs = 60_000
+)
+
+// queue is a table that ticks consume in key order. Rows are only inserted above
+// its cursor. Processed rows stay until the next trim, so no scan meets their tombstones.
+type queue int
+
+// The values index State.cursors, so they are part of the disk format.
+const (
+	queueGarbage queue = iota
+	queueReleases
+	queueStageTimers
+	queueMultipartTimers
+	queueOutcomeExpiries
+)
+
+var queueTables = [...]table{tableGarbage, tableReleases, tableStageTimers, tableMultipartTimers, tableOutcomeExpiries}
+
+func (t *transaction) applyTick(tick *protocol.Tick) {
+	state := t.state
+	if tick.PreviousIndex != state.TickIndex {
+		return
+	}
+	elapsedMs := min(tick.ElapsedMs, MaxTickElapsedMs)
+	state.ShardTimeMs += elapsedMs
+	// The lease is fixed at cluster creation; changing it would change the garbage slots.
+	if state.TickIndex == 0 {
+		state.ReadLeaseMs = tick.ReadLeaseMs
+	}
+	state.WriteIdRetentionMs = tick.WriteIdRetentionMs
+	t.advanceClock(elapsedMs)
+	state.TickIndex, state.HasMoreWork = t.index, false
+	if state.ShardTimeMs-state.TrimMs >= min(maxTrimIntervalMs, state.WriteIdRetentionMs/8) {
+		state.TrimMs = state.ShardTimeMs
+		t.advanceHorizon()
+		t.trimQueues()
+	}
+	t.expireOutcomes()
+	t.expireTimers(queueStageTimers, tick.StageTimeoutMs)
+	t.expireTimers(queueMultipartTimers, tick.MultipartTimeoutMs)
+	t.condemnGarbage()
+	t.processReleases()
+	t.saveState()
+}
+
+func (t *transaction) subtractFromShardTime(durationMs uint64) uint64 {
+	return t.state.ShardTimeMs - min(durationMs, t.state.ShardTimeMs)
+}
+
+// processQueue passes each unprocessed row below end to process. Positions and
+// end are keys without the table tag. process may spend more of the tick's
+// budget, and returns false to get the same row again in the next tick.
+func (t *transaction) processQueue(queue queue, end []byte, process func(position, value []byte, budget *int) bool) {
+	cursor, budget := t.state.Cursors[queue], maxRowsPerQueue
+	table := queueTables[queue]
+	for key, value := range t.scanRange(t.makeKey(table).addBytes(cursor.Processed), t.makeKey(table).addBytes(end)) {
+		position := t.trimTable(key)
+		if budget <= 0 || !process(position, value, &budget) {
+			t.state.HasMoreWork = true
+			return
+		}
+		budget--
+		cursor.Processed = append(append(cursor.Processed[:0], position...), 0)
+	}
+}
+
+func (t *transaction) trimQueues() {
+	for queue, table := range queueTables {
+		cursor := t.state.Cursors[queue]
+		t.deleteRange(t.makeKey(table).addBytes(cursor.Trimmed), t.makeKey(table).addBytes(cursor.Processed))
+		cursor.Trimmed = slices.Clone(cursor.Processed)
+	}
+}
