@@ -1,0 +1,126 @@
+package segment
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A checkpoint is urgent at either limit; together they bound memory and recovery time.
+const (
+	checkpointEntryCount = 64 << 10
+	checkpointBytes      = 4 << 30
+	// Writes and deletes are refused while checkpoints lag this far behind.
+	maxRecentEntryCount = 4 * checkpointEntryCount
+)
+
+const segmentRowSize = 20
+
+// checkpointState is the index row that says what the other rows cover.
+type checkpointState struct {
+	StoreID uint64
+	// Position follows the last commit in the index.
+	Position Position
+	// IsRebuilding is set until the index has covered every segment once.
+	IsRebuilding bool
+	Progress     Progress
+}
+
+// checkpoint is a consistent copy of the index's changes.
+type checkpoint struct {
+	state    checkpointState
+	entries  entryMap
+	segments map[uint32]segmentUsage
+}
+
+func (x *index) loadCheckpoint(storeID uint64) error {
+	x.state = checkpointState{StoreID: storeID, IsRebuilding: true}
+	err := x.database.scan([]byte{stateKeyPrefix}, []byte{stateKeyPrefix + 1}, func(key, value []byte) (bool, error) {
+		if json.Unmarshal(value, &x.state) != nil {
+			return false, newRowError(key)
+		}
+		return false, nil
+	})
+	if err != nil {
+		return err
+	}
+	if x.state.StoreID != storeID {
+		return fmt.Errorf("%w: it belongs to store %016x", ErrIndexCorrupt, x.state.StoreID)
+	}
+	return x.database.scan([]byte{segmentKeyPrefix}, []byte{segmentKeyPrefix + 1}, func(key, value []byte) (bool, error) {
+		if len(key) != 5 || len(value) != segmentRowSize {
+			return false, newRowError(key)
+		}
+		usage := segmentUsage{fragmentCount: byteOrder.Uint64(value), storedBytes: byteOrder.Uint64(value[8:]), endPage: byteOrder.Uint32(value[16:])}
+		x.segments[binary.BigEndian.Uint32(key[1:])] = usage
+		x.total.fragmentCount += usage.fragmentCount
+		x.total.storedBytes += usage.storedBytes
+		return true, nil
+	})
+}
+
+func (x *index) isCheckpointUrgentLocked() bool {
+	return len(x.recent) >= checkpointEntryCount || x.recentBytes >= checkpointBytes
+}
+
+// getBacklog reports whether there is anything to checkpoint, whether that is urgent,
+// and whether further changes must be refused.
+func (x *index) getBacklog() (hasChanges, isUrgent, isFull bool) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.hasChanges, x.isCheckpointUrgentLocked(), len(x.recent) >= maxRecentEntryCount
+}
+
+// beginCheckpoint freezes the changes. The previous checkpoint must have been written.
+func (x *index) beginCheckpoint() checkpoint {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	frozen := checkpoint{state: x.state, entries: x.recent, segments: map[uint32]segmentUsage{}}
+	for segmentID := range x.changedSegments {
+		frozen.segments[segmentID] = x.segments[segmentID]
+		if x.segments[segmentID].fragmentCount == 0 {
+			delete(x.segments, segmentID)
+		}
+	}
+	clear(x.changedSegments)
+	x.frozen, x.recent, x.recentBytes, x.hasChanges = x.recent, entryMap{}, 0, false
+	x.checkpointCount++
+	return frozen
+}
+
+// writeCheckpoint makes a checkpoint durable.
+func (x *index) writeCheckpoint(frozen checkpoint) error {
+	if err := x.database.commit(frozen.fillBatch); err != nil {
+		return err
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.frozen = nil
+	return nil
+}
+
+func (c checkpoint) fillBatch(batch *pebble.Batch) error {
+	value, err := json.Marshal(c.state)
+	putRow := func(key []byte, isPresent bool) {
+		if isPresent {
+			err = errors.Join(err, batch.Set(key, value, nil))
+		} else {
+			err = errors.Join(err, batch.Delete(key, nil))
+		}
+	}
+	putRow([]byte{stateKeyPrefix}, true)
+	for id, changed := range c.entries {
+		key := encodeFragmentKey(id)
+		value = appendEntry(value[:0], changed)
+		putRow(key[:], changed.isPresent())
+	}
+	for segmentID, usage := range c.segments {
+		value = byteOrder.AppendUint64(byteOrder.AppendUint64(value[:0], usage.fragmentCount), usage.storedBytes)
+		value = byteOrder.AppendUint32(value, usage.endPage)
+		putRow(binary.BigEndian.AppendUint32([]byte{segmentKeyPrefix}, segmentID), usage.fragmentCount > 0)
+	}
+	return err
+}

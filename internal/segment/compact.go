@@ -1,0 +1,98 @@
+package segment
+
+import (
+	"math"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Holes already return a dead fragment's space. Compaction only bounds the number
+// of files, extents and header pages that a few survivors keep. See journal/space-reclamation.md.
+const (
+	// A sealed segment is compacted when less than 1/compactionRatio of it is live,
+	compactionRatio = 16
+	// and it has not changed for compactionDelay: until then, the survivors may die too.
+	compactionDelay = 10 * time.Minute
+	// compactionInterval separates compactions, so that deletes are served in between.
+	compactionInterval = time.Second
+)
+
+// findSparseSegment returns the mostly dead sealed segment that has been unchanged for longest.
+func (x *index) findSparseSegment() (segmentID uint32, changedAt time.Time, isFound bool) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	for candidateID, usage := range x.segments {
+		isSparse := usage.fragmentCount > 0 && int64(usage.storedBytes+usage.fragmentCount*pageSize)*compactionRatio < getOffset(usage.endPage)
+		if isSparse && candidateID < x.state.Position.getSegmentID() && (!isFound || usage.changedAt.Before(changedAt)) {
+			segmentID, changedAt, isFound = candidateID, usage.changedAt, true
+		}
+	}
+	return segmentID, changedAt, isFound
+}
+
+// postponeCompaction keeps a segment that cannot be emptied from blocking the others.
+func (x *index) postponeCompaction(segmentID uint32) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	usage := x.segments[segmentID]
+	usage.changedAt = time.Now()
+	x.segments[segmentID] = usage
+}
+
+func (m *maintainer) scheduleCompaction() {
+	if m.compactionTimer == nil {
+		m.compactionTimer = time.After(compactionDelay)
+	}
+}
+
+// compactSegment moves the live fragments of one sparse segment to the active one.
+func (m *maintainer) compactSegment() error {
+	s := m.store
+	segmentID, changedAt, isFound := s.index.findSparseSegment()
+	if !isFound {
+		return nil
+	}
+	if delay := compactionDelay - time.Since(changedAt); delay > 0 {
+		m.compactionTimer = time.After(delay)
+		return nil
+	}
+	m.compactionTimer = time.After(compactionInterval)
+	s.index.postponeCompaction(segmentID)
+	fragments, _, err := s.ListWritten(newPosition(segmentID, 0), newPosition(segmentID+1, 0), math.MaxInt)
+	if err != nil {
+		s.options.Logger.Warn("cannot compact a segment", "segment", segmentID, "error", err)
+		return nil
+	}
+	// The maintainer waits for the moves, so no delete can race them. A
+	// fragment that is corrupt, or that the committer refuses, stays where it is.
+	moved := make(chan location, len(fragments))
+	for _, fragment := range fragments {
+		m.moveFragment(fragment.ID, moved)
+	}
+	for range fragments {
+		if previous := <-moved; previous.isValid() {
+			m.garbage = append(m.garbage, previous)
+		}
+	}
+	return m.reclaim()
+}
+
+// moveFragment sends the old location to moved, or a zero location on a failure.
+func (m *maintainer) moveFragment(id protocol.FragmentID, moved chan<- location) {
+	found, data, err := m.store.readVerified(id)
+	done := func(err error) {
+		data.Release()
+		if err != nil {
+			moved <- location{}
+		} else {
+			moved <- found.location
+		}
+	}
+	if err == nil {
+		err = m.store.enqueue(writeRequest{Fragment{id, found.seed, found.table, data.Bytes}, found, done})
+	}
+	if err != nil {
+		done(err)
+	}
+}

@@ -1,0 +1,123 @@
+package segment
+
+import (
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// maxUnwrittenBytes bounds the tombstones that wait for space on a full disk.
+const maxUnwrittenBytes = 8 << 20
+
+// Delete durably deletes fragments, ignoring the absent ones. Their space
+// returns to the file system about a second later.
+func (s *Store) Delete(ids []protocol.FragmentID) error { return s.submit(task{ids: ids}) }
+
+func (m *maintainer) deleteFragments(ids []protocol.FragmentID) error {
+	s := m.store
+	if s.Err() != nil {
+		return s.newOfflineError()
+	}
+	// On a full disk, only deletes can let the checkpoint finish.
+	if _, _, isFull := s.index.getBacklog(); isFull && s.GetStats().FreeBytes > 0 {
+		return s.newBacklogError()
+	}
+	if len(m.log.unwritten) > maxUnwrittenBytes {
+		if err := m.log.flush(); err != nil {
+			return s.classifyWriteError(err)
+		}
+	}
+	changes, err := m.planDeletes(ids)
+	if err != nil {
+		return err
+	}
+	for _, c := range changes {
+		m.log.unwritten = appendTombstone(m.log.unwritten, s.identity.Salt, tombstone{c.id, c.previous.location})
+	}
+	err = m.log.flush()
+	m.applyDeletes(changes)
+	if filesystem.IsFull(err) {
+		// The fragments are dead, so punching them before their tombstones are durable loses nothing.
+		if err = m.reclaim(); err == nil {
+			err = m.log.flush()
+		}
+	}
+	if err != nil {
+		return s.classifyWriteError(err)
+	}
+	return nil
+}
+
+func (m *maintainer) planDeletes(ids []protocol.FragmentID) ([]change, error) {
+	changes := make([]change, 0, len(ids))
+	isPlanned := make(map[protocol.FragmentID]bool, len(ids))
+	for _, id := range ids {
+		current, err := m.store.index.get(id)
+		if err != nil {
+			return nil, err
+		}
+		if current.isPresent() && !isPlanned[id] {
+			isPlanned[id] = true
+			changes = append(changes, change{id: id, previous: current})
+		}
+	}
+	return changes, nil
+}
+
+func (m *maintainer) applyDeletes(changes []change) {
+	if len(changes) == 0 {
+		return
+	}
+	m.store.index.apply(changes, 0)
+	m.deleteCount += uint64(len(changes))
+	for _, c := range changes {
+		m.garbage = append(m.garbage, c.previous.location)
+		m.deletedBytes += uint64(c.previous.size)
+	}
+}
+
+// deleteLog makes the deletes since the last checkpoint durable.
+type deleteLog struct {
+	store *Store
+	// numbers lists the files that no checkpoint has taken over. file is the last of them, or nil.
+	numbers    []uint32
+	lastNumber uint32
+	file       filesystem.DataFile
+	size       int64
+	// unwritten holds encoded tombstones. It outlives a flush only on a failure.
+	unwritten []byte
+}
+
+// flush makes the unwritten tombstones durable. It can be repeated after ENOSPC.
+func (l *deleteLog) flush() error {
+	if len(l.unwritten) == 0 {
+		return nil
+	}
+	if l.file == nil {
+		file, err := l.store.createFile(deletesDirectory, l.lastNumber+1)
+		if err != nil {
+			return err
+		}
+		l.lastNumber++
+		l.file, l.size, l.numbers = file, 0, append(l.numbers, l.lastNumber)
+	}
+	if err := l.file.WriteVectorAt([][]byte{l.unwritten}, l.size); err != nil {
+		return err
+	}
+	if err := l.file.SyncData(); err != nil {
+		return l.store.fail(err)
+	}
+	l.size += int64(len(l.unwritten))
+	l.unwritten = nil
+	return nil
+}
+
+// rotate closes the log and returns the files that a checkpoint of the current index makes obsolete.
+func (l *deleteLog) rotate() []uint32 {
+	if l.file != nil {
+		// Every flush has been synced.
+		_ = l.file.Close()
+	}
+	numbers := l.numbers
+	l.file, l.numbers = nil, nil
+	return numbers
+}

@@ -1,0 +1,248 @@
+package segment
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// maxCachedEntries bounds the entry cache to about 16 MiB.
+const maxCachedEntries = 100_000
+
+// First bytes of the index's keys.
+const (
+	stateKeyPrefix    = 'c'
+	fragmentKeyPrefix = 'f'
+	segmentKeyPrefix  = 's'
+)
+
+type entryMap = map[protocol.FragmentID]entry
+
+// segmentUsage counts a segment's live fragments.
+type segmentUsage struct {
+	fragmentCount, storedBytes uint64
+	// endPage follows the last fragment that was written.
+	endPage uint32
+	// changedAt is the time of the last write or delete; it is not saved.
+	changedAt time.Time
+}
+
+// index maps fragment IDs to entries. Changes collect in memory and reach
+// Pebble only at a checkpoint, so the write path performs no Pebble write.
+type index struct {
+	database *database
+	// changed wakes the maintainer on the first change after a checkpoint, and when the next one is urgent.
+	changed chan struct{}
+	// removalCount grows before the space of any copy can be punched.
+	removalCount atomic.Uint64
+
+	mutex sync.RWMutex
+	// A lookup tries cache, recent, frozen and the database. recent holds the changes since
+	// the last checkpoint began, and frozen those that it is writing; deletes are zero entries.
+	cache, recent, frozen entryMap
+	// checkpointCount grows when a checkpoint begins.
+	checkpointCount uint64
+	state           checkpointState
+	hasChanges      bool
+	recentBytes     uint64
+	segments        map[uint32]segmentUsage
+	changedSegments map[uint32]struct{}
+	total           segmentUsage
+}
+
+func openIndex(store *Store) (*index, error) {
+	database, err := openDatabase(store)
+	if err != nil {
+		return nil, err
+	}
+	x := &index{
+		database: database, changed: make(chan struct{}, 1), cache: entryMap{}, recent: entryMap{},
+		segments: map[uint32]segmentUsage{}, changedSegments: map[uint32]struct{}{},
+	}
+	return x, x.loadCheckpoint(store.ID())
+}
+
+func encodeFragmentKey(id protocol.FragmentID) (key [1 + protocol.FragmentIDSize]byte) {
+	key[0] = fragmentKeyPrefix
+	copy(key[1:], id[:])
+	return key
+}
+
+func newRowError(key []byte) error {
+	return fmt.Errorf("%w: row %x is malformed", ErrIndexCorrupt, key)
+}
+
+// getFromMemory returns the entry of id if that takes no I/O.
+func (x *index) getFromMemory(id protocol.FragmentID) (found entry, isKnown bool) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.getLocked(id)
+}
+
+func (x *index) getLocked(id protocol.FragmentID) (entry, bool) {
+	for _, entries := range [...]entryMap{x.cache, x.recent, x.frozen} {
+		if found, isKnown := entries[id]; isKnown {
+			return found, true
+		}
+	}
+	return entry{}, false
+}
+
+// get returns the entry of id, which is zero if the fragment is absent.
+func (x *index) get(id protocol.FragmentID) (entry, error) { return x.load(id, false) }
+
+// load is get that can also cache the entry.
+func (x *index) load(id protocol.FragmentID, shouldCache bool) (entry, error) {
+	x.mutex.RLock()
+	found, isKnown := x.getLocked(id)
+	checkpointCount := x.checkpointCount
+	x.mutex.RUnlock()
+	if isKnown {
+		return found, nil
+	}
+	err := x.database.use(func(db *pebble.DB) error {
+		key := encodeFragmentKey(id)
+		value, closer, err := db.Get(key[:])
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		defer closer.Close()
+		if found, isKnown = parseEntry(value); !isKnown {
+			return newRowError(key[:])
+		}
+		return nil
+	})
+	if isKnown && shouldCache {
+		x.mutex.Lock()
+		defer x.mutex.Unlock()
+		// A change since the first check is still in memory unless a checkpoint began.
+		if _, hasChanged := x.getLocked(id); !hasChanged && checkpointCount == x.checkpointCount {
+			x.cacheLocked(id, found)
+		}
+	}
+	return found, err
+}
+
+// cacheLocked evicts a random entry when the cache is full.
+func (x *index) cacheLocked(id protocol.FragmentID, value entry) {
+	if len(x.cache) >= maxCachedEntries {
+		for evictedID := range x.cache {
+			delete(x.cache, evictedID)
+			break
+		}
+	}
+	x.cache[id] = value
+}
+
+// change replaces the entry of a fragment. previous must be its current entry.
+type change struct {
+	id             protocol.FragmentID
+	previous, next entry
+}
+
+// apply makes changes visible at once, and advances the position to at least end.
+func (x *index) apply(changes []change, end Position) {
+	now := time.Now()
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, c := range changes {
+		if c.previous.isPresent() {
+			x.countLocked(c.previous.location, -1, now)
+			x.removalCount.Add(1)
+			delete(x.cache, c.id)
+		}
+		if c.next.isPresent() {
+			x.countLocked(c.next.location, 1, now)
+			x.recentBytes += uint64(c.next.size)
+			x.cacheLocked(c.id, c.next)
+		}
+		x.recent[c.id] = c.next
+	}
+	x.state.Position = max(x.state.Position, end)
+	x.markChangedLocked()
+}
+
+func (x *index) countLocked(l location, sign int64, now time.Time) {
+	usage := x.segments[l.segmentID]
+	for _, counters := range [...]*segmentUsage{&usage, &x.total} {
+		counters.fragmentCount += uint64(sign)
+		counters.storedBytes += uint64(sign * int64(l.size))
+	}
+	usage.endPage, usage.changedAt = max(usage.endPage, l.getEndPage()), now
+	x.segments[l.segmentID] = usage
+	x.changedSegments[l.segmentID] = struct{}{}
+}
+
+func (x *index) markChangedLocked() {
+	if !x.hasChanges || x.isCheckpointUrgentLocked() {
+		signal(x.changed)
+	}
+	x.hasChanges = true
+}
+
+func (x *index) getPosition() Position {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.state.Position
+}
+
+func (x *index) getTotals() (fragmentCount, storedBytes uint64) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.total.fragmentCount, x.total.storedBytes
+}
+
+// isRemovable reports whether a segment is sealed and has no live fragment.
+func (x *index) isRemovable(segmentID uint32) bool {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return segmentID < x.state.Position.getSegmentID() && x.segments[segmentID].fragmentCount == 0
+}
+
+// scan returns the IDs from start on, in order, and the start of the next page,
+// which is nil after the last. Each fragment that exists throughout a pass is returned once.
+func (x *index) scan(start []byte, limit int) (ids []protocol.FragmentID, next []byte, err error) {
+	// Memory is read first: a checkpoint moves entries from there to the database.
+	isPresent := map[protocol.FragmentID]bool{}
+	x.mutex.RLock()
+	for _, entries := range [...]entryMap{x.frozen, x.recent} {
+		for id, value := range entries {
+			if bytes.Compare(id[:], start) >= 0 {
+				isPresent[id] = value.isPresent()
+			}
+		}
+	}
+	x.mutex.RUnlock()
+	err = x.database.scan(append([]byte{fragmentKeyPrefix}, start...), []byte{fragmentKeyPrefix + 1}, func(key, _ []byte) (bool, error) {
+		if len(key) != 1+protocol.FragmentIDSize {
+			return false, newRowError(key)
+		}
+		if _, hasChanged := isPresent[protocol.FragmentID(key[1:])]; !hasChanged {
+			ids = append(ids, protocol.FragmentID(key[1:]))
+		}
+		return len(ids) <= limit, nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	for id := range isPresent {
+		if isPresent[id] {
+			ids = append(ids, id)
+		}
+	}
+	slices.SortFunc(ids, func(a, b protocol.FragmentID) int { return bytes.Compare(a[:], b[:]) })
+	if len(ids) > limit {
+		return slices.Clone(ids[:limit]), slices.Clone(ids[limit][:]), nil
+	}
+	return ids, nil, nil
+}

@@ -1,0 +1,198 @@
+package segment
+
+import (
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	// reclaimDelay lets the holes of several deletes coalesce.
+	reclaimDelay = time.Second
+	// checkpointDelay runs from the first change after a checkpoint.
+	checkpointDelay = 30 * time.Second
+)
+
+// task is a request to the maintainer: an action, or else a delete.
+type task struct {
+	action func() error
+	ids    []protocol.FragmentID
+	result chan error
+}
+
+// submit waits until the maintainer has run a task.
+func (s *Store) submit(request task) error {
+	request.result = make(chan error, 1)
+	select {
+	case s.tasks <- request:
+		return <-request.result
+	case <-s.Done():
+		return s.newOfflineError()
+	}
+}
+
+// maintainer serializes deletes, reclamation, compaction and checkpoints.
+type maintainer struct {
+	store *Store
+	log   deleteLog
+	// garbage holds the dead copies that have not been punched.
+	garbage []location
+	// deletedBytes is the part of garbage that was deleted, not moved.
+	deletedBytes uint64
+	// punchedSegments have holes that may not be durable.
+	punchedSegments map[uint32]struct{}
+	// activeSegmentID was being written when sealed segments were last considered for removal.
+	activeSegmentID uint32
+	// deleteCount counts the deletes since the database was last compacted.
+	deleteCount uint64
+	// checkpointDone is not nil while a checkpoint is being written.
+	checkpointDone chan struct{}
+
+	// Each timer is nil while it has nothing to do, so an idle store never wakes.
+	reclaimTimer, checkpointTimer, compactionTimer <-chan time.Time
+}
+
+func newMaintainer(store *Store) *maintainer {
+	return &maintainer{store: store, log: deleteLog{store: store}, punchedSegments: map[uint32]struct{}{}}
+}
+
+// run returns after the committer has, because the store is closing or has failed.
+func (m *maintainer) run(committerDone <-chan struct{}) {
+	s := m.store
+	s.index.database.canWaitForSpace.Store(true)
+	m.scheduleCompaction()
+	for {
+		hasChanges, isUrgent, _ := s.index.getBacklog()
+		if isUrgent {
+			m.startCheckpoint()
+		} else if hasChanges && m.checkpointTimer == nil {
+			m.checkpointTimer = time.After(checkpointDelay)
+		}
+		if len(m.garbage) > 0 && m.reclaimTimer == nil {
+			m.reclaimTimer = time.After(reclaimDelay)
+		}
+		select {
+		case request := <-s.tasks:
+			m.runTasks(request)
+		case <-s.index.changed:
+		case <-m.reclaimTimer:
+			m.reclaimTimer = nil
+			m.check(m.reclaim())
+		case <-m.checkpointTimer:
+			m.checkpointTimer = nil
+			m.startCheckpoint()
+		case <-m.checkpointDone:
+			m.checkpointDone = nil
+		case <-m.compactionTimer:
+			m.compactionTimer = nil
+			m.check(m.compactSegment())
+		case <-committerDone:
+			m.stop()
+			return
+		}
+	}
+}
+
+// check fails the store for an error that cannot pass. The failed step keeps its input and runs again.
+func (m *maintainer) check(err error) {
+	if err != nil {
+		_ = m.store.classifyWriteError(err)
+	}
+}
+
+// runTasks runs first and the tasks that are already waiting. Their deletes share one sync.
+func (m *maintainer) runTasks(first task) {
+	var ids []protocol.FragmentID
+	var results []chan error
+	for request, isWaiting := first, true; isWaiting; {
+		if request.action != nil {
+			request.result <- request.action()
+		} else {
+			ids, results = append(ids, request.ids...), append(results, request.result)
+		}
+		isWaiting = false
+		if len(ids) < protocol.MaxBatchFragments {
+			select {
+			case request = <-m.store.tasks:
+				isWaiting = true
+			default:
+			}
+		}
+	}
+	if len(results) > 0 {
+		err := m.deleteFragments(ids)
+		for _, result := range results {
+			result <- err
+		}
+	}
+}
+
+// startCheckpoint writes in the background: on a full disk, the write waits for the space that deletes free.
+func (m *maintainer) startCheckpoint() {
+	if m.checkpointDone != nil || m.store.Err() != nil {
+		return
+	}
+	write, err := m.prepareCheckpoint()
+	if err != nil {
+		m.check(err)
+		return
+	}
+	done := make(chan struct{})
+	m.checkpointDone, m.checkpointTimer = done, nil
+	go func() {
+		defer close(done)
+		m.check(write())
+	}()
+}
+
+// prepareCheckpoint freezes the index and returns the function that saves it.
+// The checkpoint replaces the delete logs, so the holes that recovery would
+// derive from them are made durable first.
+func (m *maintainer) prepareCheckpoint() (write func() error, err error) {
+	s := m.store
+	if err := m.reclaim(); err != nil {
+		return nil, err
+	}
+	if err := m.syncHoles(); err != nil {
+		return nil, err
+	}
+	frozen, logNumbers := s.index.beginCheckpoint(), m.log.rotate()
+	// Pebble compacts only when more is written, so an emptied index would keep its size.
+	fragmentCount, _ := s.index.getTotals()
+	shouldCompact := m.deleteCount > fragmentCount
+	if shouldCompact {
+		m.deleteCount = 0
+	}
+	return func() error {
+		if err := s.index.writeCheckpoint(frozen); err != nil {
+			return err
+		}
+		for _, number := range logNumbers {
+			if err := s.options.FS.Remove(s.getFilePath(deletesDirectory, number)); err != nil {
+				return err
+			}
+		}
+		if shouldCompact {
+			return s.index.database.compact()
+		}
+		return nil
+	}, nil
+}
+
+func (m *maintainer) stop() {
+	m.waitForCheckpoint()
+	if hasChanges, _, _ := m.store.index.getBacklog(); hasChanges {
+		m.startCheckpoint()
+		m.waitForCheckpoint()
+	}
+	m.log.rotate()
+	// Pebble retries a failed flush without a delay until it is closed.
+	m.store.index.database.close()
+}
+
+func (m *maintainer) waitForCheckpoint() {
+	if m.checkpointDone != nil {
+		<-m.checkpointDone
+		m.checkpointDone = nil
+	}
+}

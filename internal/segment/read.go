@@ -1,0 +1,152 @@
+package segment
+
+import (
+	"github.com/curlew-genomics/cpstore/internal/buffer"
+	"github.com/curlew-genomics/cpstore/internal/checksum"
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// BlockRange selects whole checksum blocks of a fragment. Count is clamped to the fragment's end.
+type BlockRange struct{ First, Count uint32 }
+
+var allBlocks = BlockRange{Count: protocol.MaxFragmentBytes / checksum.BlockSize}
+
+// locate returns the range's extent in the segment. size is not positive if the range is empty.
+func (r BlockRange) locate(l location) (offset, size int64) {
+	start := int64(r.First) * checksum.BlockSize
+	return getOffset(l.dataPage) + start, min(int64(r.Count)*checksum.BlockSize, int64(l.size)-start)
+}
+
+// ReadCached is Read for callers that must not block. data is nil if the read
+// needs the device or would fail; the caller then uses Read.
+func (s *Store) ReadCached(id protocol.FragmentID, blocks BlockRange) (table []byte, data *buffer.Buffer) {
+	removalCount := s.index.removalCount.Load()
+	found, _ := s.index.getFromMemory(id)
+	offset, size := blocks.locate(found.location)
+	if size <= 0 || s.ctx.Err() != nil {
+		return nil, nil
+	}
+	file := s.files.acquireIfOpen(found.segmentID)
+	if file == nil {
+		return nil, nil
+	}
+	defer file.release()
+	data = buffer.Get(int(size))
+	if file.ReadCachedAt(data.Bytes, offset) && removalCount == s.index.removalCount.Load() {
+		return found.table, data
+	}
+	data.Release()
+	return nil, nil
+}
+
+// Read returns blocks of a fragment, unverified, and the checksum table of the
+// whole fragment, which the caller must not modify. The caller releases data.
+// A read that races a delete returns the data or NOT_FOUND.
+func (s *Store) Read(id protocol.FragmentID, blocks BlockRange) (table []byte, data *buffer.Buffer, err error) {
+	found, data, err := s.readBlocks(id, blocks, true)
+	return found.table, data, err
+}
+
+func (s *Store) readBlocks(id protocol.FragmentID, blocks BlockRange, shouldCache bool) (entry, *buffer.Buffer, error) {
+	for {
+		removalCount := s.index.removalCount.Load()
+		found, err := s.findFragment(id, shouldCache)
+		if err != nil {
+			return entry{}, nil, err
+		}
+		offset, size := blocks.locate(found.location)
+		if size <= 0 {
+			return entry{}, nil, protocol.Errorf(protocol.Code_INVALID_RANGE, "fragment %s has %d bytes, so %d blocks from block %d select nothing",
+				id, found.size, blocks.Count, blocks.First)
+		}
+		data, err := s.readExtent(found.segmentID, offset, size)
+		if removalCount != s.index.removalCount.Load() {
+			// Locations are not reused, so a copy that is still current was not punched during the read.
+			if current, err := s.index.get(id); err != nil || current.location != found.location {
+				data.Release()
+				continue
+			}
+		}
+		if isOutOfDescriptors(err) {
+			return entry{}, nil, s.classifyWriteError(err)
+		} else if err != nil {
+			return found, nil, protocol.Errorf(protocol.Code_CORRUPT, "fragment %s on disk %s is unreadable: %v", id, s.options.Directory, err)
+		}
+		return found, data, nil
+	}
+}
+
+func (s *Store) findFragment(id protocol.FragmentID, shouldCache bool) (entry, error) {
+	if s.ctx.Err() != nil {
+		return entry{}, s.newOfflineError()
+	}
+	found, err := s.index.load(id, shouldCache)
+	if err == nil && !found.isPresent() {
+		err = protocol.Errorf(protocol.Code_NOT_FOUND, "fragment %s is not on disk %s", id, s.options.Directory)
+	}
+	return found, err
+}
+
+func (s *Store) readExtent(segmentID uint32, offset, size int64) (*buffer.Buffer, error) {
+	data := buffer.Get(int(size))
+	err := s.files.use(segmentID, func(file filesystem.DataFile) error {
+		_, err := file.ReadAt(data.Bytes, offset)
+		return err
+	})
+	if err != nil {
+		data.Release()
+		return nil, err
+	}
+	return data, nil
+}
+
+// GetChecksum returns a fragment's checksum from the index. It fails with
+// NOT_FOUND, or with CORRUPT if the fragment failed its latest Verify.
+func (s *Store) GetChecksum(id protocol.FragmentID) (uint64, error) {
+	found, err := s.findFragment(id, false)
+	if err != nil {
+		return 0, err
+	}
+	if found.isCorrupt {
+		return 0, protocol.Errorf(protocol.Code_CORRUPT, "fragment %s on disk %s is corrupt", id, s.options.Directory)
+	}
+	return checksum.HashTable(found.table), nil
+}
+
+// Verify reads a fragment, checks it against its table, and records the result
+// for GetChecksum. It returns the fragment's size, also with CORRUPT.
+func (s *Store) Verify(id protocol.FragmentID) (size int, err error) {
+	found, data, err := s.readVerified(id)
+	data.Release()
+	if isCorrupt := err != nil; found.isPresent() && found.isCorrupt != isCorrupt {
+		if err := s.submit(task{action: func() error { return s.markCorrupt(id, found.location, isCorrupt) }}); err != nil {
+			return 0, err
+		}
+	}
+	return int(found.size), err
+}
+
+// readVerified returns a present entry with nil or with CORRUPT only.
+func (s *Store) readVerified(id protocol.FragmentID) (entry, *buffer.Buffer, error) {
+	found, data, err := s.readBlocks(id, allBlocks, false)
+	if err != nil {
+		return found, nil, err
+	}
+	if err := checksum.VerifyBlocks(found.table, found.seed, 0, data.Bytes); err != nil {
+		data.Release()
+		return found, nil, protocol.Errorf(protocol.Code_CORRUPT, "fragment %s on disk %s: %v", id, s.options.Directory, err)
+	}
+	return found, data, nil
+}
+
+// markCorrupt runs on the maintainer.
+func (s *Store) markCorrupt(id protocol.FragmentID, verified location, isCorrupt bool) error {
+	current, err := s.index.get(id)
+	if err == nil && current.location == verified {
+		marked := current
+		marked.isCorrupt = isCorrupt
+		s.index.apply([]change{{id: id, previous: current, next: marked}}, 0)
+	}
+	return err
+}

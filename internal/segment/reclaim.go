@@ -1,0 +1,142 @@
+package segment
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
+)
+
+// pageRange is the pages [start, end) of a segment.
+type pageRange struct{ start, end uint32 }
+
+// reclaim returns the space of the garbage to the file system. It can be repeated, also after a crash.
+func (m *maintainer) reclaim() error {
+	s := m.store
+	if err := s.Err(); err != nil {
+		return err
+	}
+	// A segment whose fragments died while it was active has no garbage left when it is sealed.
+	for ; m.activeSegmentID < s.index.getPosition().getSegmentID(); m.activeSegmentID++ {
+		if err := m.reclaimSegment(m.activeSegmentID, nil); err != nil {
+			return err
+		}
+	}
+	if len(m.garbage) == 0 {
+		return nil
+	}
+	slices.SortFunc(m.garbage, func(a, b location) int { return cmp.Compare(a.getPosition(), b.getPosition()) })
+	for len(m.garbage) > 0 {
+		segmentID := m.garbage[0].segmentID
+		count := countPrefix(m.garbage, func(l location) bool { return l.segmentID == segmentID })
+		if err := m.reclaimSegment(segmentID, m.garbage[:count]); err != nil {
+			return err
+		}
+		m.garbage = m.garbage[count:]
+	}
+	s.reclaimedBytes.Add(m.deletedBytes)
+	m.garbage, m.deletedBytes = nil, 0
+	m.scheduleCompaction()
+	return nil
+}
+
+// countPrefix returns the number of leading locations that match.
+func countPrefix(locations []location, isMatch func(location) bool) int {
+	if count := slices.IndexFunc(locations, func(l location) bool { return !isMatch(l) }); count >= 0 {
+		return count
+	}
+	return len(locations)
+}
+
+// reclaimSegment unlinks a segment if it is empty, and otherwise punches its sorted garbage.
+func (m *maintainer) reclaimSegment(segmentID uint32, garbage []location) error {
+	s := m.store
+	if s.index.isRemovable(segmentID) {
+		// Recovery unlinks the segment again if this is not durable.
+		err := s.options.FS.Remove(s.getFilePath(segmentsDirectory, segmentID))
+		s.files.drop(segmentID)
+		delete(m.punchedSegments, segmentID)
+		return ignoreNotExist(err)
+	}
+	holes, err := m.planHoles(garbage)
+	if err != nil {
+		return ignoreNotExist(err)
+	}
+	return m.punchHoles(segmentID, holes)
+}
+
+// planHoles returns the coalesced pages of sorted garbage, with the header of each group that has no live record.
+func (m *maintainer) planHoles(garbage []location) ([]pageRange, error) {
+	var holes []pageRange
+	addHole := func(start, end uint32) {
+		if last := len(holes) - 1; last >= 0 && start <= holes[last].end {
+			holes[last].end = max(holes[last].end, end)
+		} else {
+			holes = append(holes, pageRange{start, end})
+		}
+	}
+	for len(garbage) > 0 {
+		first := garbage[0]
+		count := countPrefix(garbage, func(l location) bool { return l.headerPage == first.headerPage })
+		err := m.store.scanGroups(newPosition(first.segmentID, first.headerPage), first.headerPage+1, func(g group) (bool, error) {
+			live, err := m.store.findLiveRecords(g, 1)
+			if err == nil && len(live) == 0 {
+				addHole(first.headerPage, g.getEndPage())
+			}
+			return false, err
+		})
+		// An unreadable header stays until its segment is unlinked.
+		if errors.Is(err, fs.ErrNotExist) || isOutOfDescriptors(err) {
+			return nil, err
+		}
+		for _, l := range garbage[:count] {
+			addHole(l.dataPage, l.getEndPage())
+		}
+		garbage = garbage[count:]
+	}
+	return holes, m.store.Err()
+}
+
+func (m *maintainer) punchHoles(segmentID uint32, holes []pageRange) error {
+	if len(holes) == 0 {
+		return nil
+	}
+	m.punchedSegments[segmentID] = struct{}{}
+	return m.store.files.use(segmentID, func(file filesystem.DataFile) error {
+		for _, hole := range holes {
+			if err := file.PunchHole(getOffset(hole.start), getOffset(hole.end-hole.start)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// syncHoles makes every punched hole durable.
+func (m *maintainer) syncHoles() error {
+	for segmentID := range m.punchedSegments {
+		if err := m.store.syncSegment(segmentID); ignoreNotExist(err) != nil {
+			return err
+		}
+		delete(m.punchedSegments, segmentID)
+	}
+	return nil
+}
+
+func (s *Store) syncSegment(segmentID uint32) error {
+	return s.files.use(segmentID, func(file filesystem.DataFile) error {
+		if err := file.SyncData(); err != nil {
+			return s.fail(err)
+		}
+		return nil
+	})
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,233 @@
+// Package segment stores the immutable fragments of one disk in append-only
+// segment files. docs/formats/segment.md specifies the files and their recovery.
+//
+// Two goroutines change a store. The committer appends fragments. The
+// maintainer deletes them, returns their space and checkpoints the index; it is
+// the only one that changes an existing index entry. Pages that have held a
+// visible fragment are never written again.
+package segment
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const defaultSegmentBytes = 256 << 20
+
+// ErrIndexCorrupt is in the chain of Store.Err when the index failed a checksum.
+// Close then discards the index, and the next Open rebuilds it.
+var ErrIndexCorrupt = errors.New("the index is corrupt")
+
+var errClosed = errors.New("the store is closed")
+
+// Options configures a Store.
+type Options struct {
+	FS filesystem.FS
+	// Directory is created and formatted if it holds no store.
+	Directory string
+	ClusterID string
+	Logger    *slog.Logger
+	// SegmentBytes is the size at which a segment is sealed; 0 selects 256 MiB.
+	SegmentBytes int64
+}
+
+// Store is the fragment store of one disk. Its methods may be called
+// concurrently, also after Close. Their errors are *protocol.Error.
+type Store struct {
+	options  Options
+	identity identity
+	lock     io.Closer
+	index    *index
+	files    *fileCache
+	queue    writeQueue
+	tasks    chan task
+
+	// ctx ends when the store fails or has closed, and isClosing when Close begins.
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	isClosing chan struct{}
+	closeOnce sync.Once
+	running   sync.WaitGroup
+
+	commitCount, writtenBytes, reclaimedBytes atomic.Uint64
+}
+
+// Stats describes a store. The counters start at 0 when it is opened.
+type Stats struct {
+	FragmentCount, StoredBytes uint64
+	// FreeBytes excludes the reserve that writes may not use.
+	CapacityBytes, FreeBytes uint64
+	// CommitCount counts group commits, and WrittenBytes what they wrote, headers and padding included.
+	CommitCount, WrittenBytes uint64
+	// ReclaimedBytes counts the data of deleted fragments whose space has been returned.
+	ReclaimedBytes uint64
+}
+
+// Open locks a directory and recovers the store in it.
+func Open(options Options) (*Store, error) {
+	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("disk", options.Directory)
+	store, err := openStore(options)
+	if errors.Is(err, ErrIndexCorrupt) {
+		options.Logger.Warn("rebuilding the index from the segments", "error", err)
+		store, err = openStore(options)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open disk %s: %w", options.Directory, err)
+	}
+	return store, nil
+}
+
+func openStore(options Options) (*Store, error) {
+	s := &Store{options: options, tasks: make(chan task), isClosing: make(chan struct{})}
+	s.queue.wake = make(chan struct{}, 1)
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	s.files = newFileCache(s)
+	maintainer := newMaintainer(s)
+	err := s.openDirectory()
+	if err == nil {
+		s.index, err = openIndex(s)
+	}
+	if err == nil {
+		err = maintainer.recoverStore()
+	}
+	if err != nil {
+		s.cancel(err)
+		return nil, errors.Join(s.Err(), s.release())
+	}
+	committer := &committer{store: s, position: s.index.getPosition()}
+	committerDone := make(chan struct{})
+	s.running.Go(func() {
+		defer close(committerDone)
+		committer.run()
+	})
+	s.running.Go(func() { maintainer.run(committerDone) })
+	return s, nil
+}
+
+// Close completes the queued writes, checkpoints the index and unlocks the
+// directory. It returns nil for a store that had already failed.
+func (s *Store) Close() (err error) {
+	s.closeOnce.Do(func() {
+		hadFailed := s.Err() != nil
+		close(s.isClosing)
+		s.running.Wait()
+		if !hadFailed {
+			err = s.Err()
+		}
+		s.cancel(errClosed)
+		err = errors.Join(err, s.release())
+	})
+	return err
+}
+
+// release closes whatever openStore opened.
+func (s *Store) release() error {
+	var err error
+	if s.index != nil {
+		s.index.database.close()
+	}
+	if errors.Is(s.Err(), ErrIndexCorrupt) {
+		err = s.discardIndex()
+	}
+	s.files.close()
+	if s.lock != nil {
+		err = errors.Join(err, s.lock.Close())
+	}
+	return err
+}
+
+// ID returns the random identity that the directory received when it was formatted.
+func (s *Store) ID() uint64 { return s.identity.StoreID }
+
+// Done is closed when the store has failed or closed. It then refuses every request with DISK_OFFLINE.
+func (s *Store) Done() <-chan struct{} { return s.ctx.Done() }
+
+// Err returns the reason for Done, or nil.
+func (s *Store) Err() error { return context.Cause(s.ctx) }
+
+// fail takes the store offline and returns the error for the request that failed.
+// After a failed write or sync, the kernel may have dropped the dirty pages, so a retry proves nothing.
+func (s *Store) fail(err error) error {
+	s.cancel(err)
+	return s.newOfflineError()
+}
+
+func (s *Store) newOfflineError() error {
+	return protocol.Errorf(protocol.Code_DISK_OFFLINE, "disk %s is offline: %v", s.options.Directory, cmp.Or(s.Err(), errClosed))
+}
+
+func (s *Store) newFullError() error {
+	return protocol.Errorf(protocol.Code_DISK_FULL, "disk %s is full", s.options.Directory)
+}
+
+func (s *Store) newBacklogError() error {
+	return protocol.Errorf(protocol.Code_OVERLOADED, "disk %s is waiting for a checkpoint of its index", s.options.Directory)
+}
+
+// classifyWriteError fails the store unless err is a lack of space or of file descriptors, which can pass.
+func (s *Store) classifyWriteError(err error) error {
+	switch {
+	case filesystem.IsFull(err):
+		return s.newFullError()
+	case isOutOfDescriptors(err):
+		return protocol.Errorf(protocol.Code_OVERLOADED, "disk %s: %v", s.options.Directory, err)
+	}
+	return s.fail(err)
+}
+
+func isOutOfDescriptors(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
+// GetStats returns the current statistics. It makes one system call.
+func (s *Store) GetStats() Stats {
+	stats := Stats{CommitCount: s.commitCount.Load(), WrittenBytes: s.writtenBytes.Load(), ReclaimedBytes: s.reclaimedBytes.Load()}
+	stats.FragmentCount, stats.StoredBytes = s.index.getTotals()
+	// A failure reports no space, which keeps new fragments away.
+	stats.CapacityBytes, stats.FreeBytes, _ = s.measureSpace()
+	return stats
+}
+
+// Progress is the resumable state of the background passes over a store.
+type Progress struct {
+	// Every fragment below ConfirmedPosition has received a final verdict.
+	ConfirmedPosition Position
+	// ScrubCursor is the ScanFragments cursor of the scrub in progress, or empty.
+	ScrubCursor []byte
+	// ScrubStartUnixMs is the wall time at which the latest scrub began.
+	ScrubStartUnixMs int64
+}
+
+// GetProgress returns the latest Progress. After a crash, or a rebuild of the index, it is an earlier one.
+func (s *Store) GetProgress() Progress {
+	s.index.mutex.RLock()
+	defer s.index.mutex.RUnlock()
+	return s.index.state.Progress
+}
+
+// UpdateProgress changes the Progress, which the next checkpoint saves. update must not call the store.
+func (s *Store) UpdateProgress(update func(*Progress)) {
+	s.index.mutex.Lock()
+	defer s.index.mutex.Unlock()
+	update(&s.index.state.Progress)
+	s.index.markChangedLocked()
+}
+
+// signal wakes the receiver of a channel with capacity 1.
+func signal(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
