@@ -58,6 +58,9 @@ func NewPool(options PoolOptions) *Pool {
 	return &Pool{options: options}
 }
 
+// Fork returns a pool with the same options and connections of its own. The caller closes it.
+func (p *Pool) Fork() *Pool { return &Pool{options: p.options} }
+
 func (p *Pool) getPeer(address string) *peer {
 	value, isFound := p.peers.Load(address)
 	if !isFound {

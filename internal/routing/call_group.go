@@ -1,0 +1,239 @@
+package routing
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	minStaleMapBackoff = 5 * time.Millisecond
+	minOverloadBackoff = 20 * time.Millisecond
+	// staleMapTryCount refusals suggest that the server is cut off, so the leader is looked up again.
+	staleMapTryCount = 3
+)
+
+// CallGroup sends an idempotent request to the leader of a shard or of protocol.ControlGroupID, and retries until it
+// is answered or ctx ends. It then fails with UNAVAILABLE if no try can have taken effect, else with OUTCOME_UNKNOWN.
+//
+// STALE_MAP is retried too, unless the request (or its Command) names a bucket that the map shows as
+// deleted, which gives BUCKET_NOT_FOUND. A refusal speaks for the last try only: see MayHaveTakenEffect.
+func (r *Router) CallGroup(ctx context.Context, groupID uint32, request rpc.Request) error {
+	cache, err := r.getLeaderCache(ctx, groupID)
+	if err != nil {
+		return err
+	}
+	tries := newTrySet(r.pool)
+	if address := r.getUsableLeader(cache); address != "" && ctx.Err() == nil {
+		first := try{address: address, pending: r.pool.StartWithEvents(address, request, tries.events)}
+		select {
+		case <-tries.events:
+		case <-ctx.Done():
+		}
+		if first.pending.IsDone() && first.getError() == nil {
+			return first.decodeResult(nil)
+		}
+		tries.open = append(tries.open, first)
+	}
+	call := groupCall{router: r, cache: cache, request: request, tries: tries}
+	return call.run(ctx)
+}
+
+// uncertainError is a refusal that followed a try without an answer.
+type uncertainError struct{ error }
+
+func (e uncertainError) Unwrap() error { return e.error }
+
+// MayHaveTakenEffect reports whether a request for which CallGroup returned err may have taken effect, or still may.
+// That holds for OUTCOME_UNKNOWN, for INTERNAL, and for any refusal that followed a try without an answer.
+func MayHaveTakenEffect(err error) bool {
+	_, isUncertain := errors.AsType[uncertainError](err)
+	code := protocol.GetCode(err)
+	return isUncertain || code == protocol.Code_OUTCOME_UNKNOWN || code == protocol.Code_INTERNAL
+}
+
+// groupCall is the state of a CallGroup whose first try did not simply succeed.
+type groupCall struct {
+	router    *Router
+	cache     *leaderCache
+	request   rpc.Request
+	tries     trySet
+	startTime time.Time
+	// retryTimes holds the earliest time for the next try at each address.
+	retryTimes                 map[string]time.Time
+	backoffCount               int
+	authenticationFailureCount int
+	mayHaveTakenEffect         bool
+	lastError                  error
+}
+
+func (c *groupCall) run(ctx context.Context) error {
+	c.startTime = time.Now()
+	for {
+		ended := c.tries.takeEnded()
+		for index := range ended {
+			if err := ended[index].getError(); err == nil || c.recordFailure(ended[index].address, err) {
+				return c.finish(ended, err)
+			}
+		}
+		if c.router.getStopCause(ctx) != nil {
+			return c.giveUp(ctx)
+		}
+		if err := c.checkBucket(); err != nil {
+			return c.finish(nil, err)
+		}
+		var leaderChanged <-chan struct{}
+		var timer <-chan time.Time
+		if !c.tries.hasResponsiveServer() {
+			leaderChanged = c.cache.watch()
+			address, delay := c.chooseAddress()
+			if address != "" {
+				c.tries.start(address, c.request)
+				continue
+			}
+			timer = time.After(delay)
+		}
+		select {
+		case <-c.tries.events:
+		case <-leaderChanged:
+		case <-timer:
+		case <-ctx.Done():
+		case <-c.router.ctx.Done():
+		}
+	}
+}
+
+// chooseAddress returns the server to try now, or else how long to wait.
+func (c *groupCall) chooseAddress() (address string, delay time.Duration) {
+	if leader := c.router.getUsableLeader(c.cache); leader != "" && !c.tries.isOpenAt(leader) {
+		if delay := time.Until(c.retryTimes[leader]); delay > 0 {
+			return "", delay
+		}
+		return leader, 0
+	}
+	delay = computeRetryInterval(c.startTime)
+	candidates := slices.DeleteFunc(c.router.listCandidates(c.cache.groupID), func(address string) bool {
+		remaining := time.Until(c.retryTimes[address])
+		if remaining > 0 {
+			delay = min(delay, remaining)
+		}
+		return remaining > 0 || c.tries.isOpenAt(address)
+	})
+	if len(candidates) == 0 || !c.hasOneReplica() && !c.cache.probeLimiter.Allow() {
+		return "", delay
+	}
+	return c.cache.rotate(candidates), 0
+}
+
+// hasOneReplica reports whether there is no follower whose hint could release the calls that wait for a leader.
+func (c *groupCall) hasOneReplica() bool {
+	view := c.router.View()
+	return view != nil && len(view.Group(c.cache.groupID).GetReplicas()) == 1
+}
+
+// recordFailure updates the leader cache and the backoff, and reports whether err ends the call.
+func (c *groupCall) recordFailure(address string, err error) (isFinal bool) {
+	c.lastError = err
+	var delay time.Duration
+	switch protocol.GetCode(err) {
+	case protocol.Code_NOT_LEADER:
+		refusal, _ := errors.AsType[*protocol.Error](err)
+		c.router.recordRedirect(c.cache, address, refusal.LeaderNodeId)
+	case protocol.Code_OUTCOME_UNKNOWN:
+		c.mayHaveTakenEffect = true
+		c.cache.forget(address)
+	case protocol.Code_UNAVAILABLE:
+		c.cache.forget(address)
+	case protocol.Code_OVERLOADED:
+		delay = c.computeBackoff(minOverloadBackoff)
+	case protocol.Code_STALE_MAP:
+		c.router.PromptRefresh()
+		if delay = c.computeBackoff(minStaleMapBackoff); c.backoffCount%staleMapTryCount == 0 {
+			c.cache.forget(address)
+		}
+	case protocol.Code_UNAUTHENTICATED:
+		// One refusal may come from an address that now belongs to another cluster.
+		c.cache.forget(address)
+		if c.authenticationFailureCount++; c.authenticationFailureCount > 1 {
+			return true
+		}
+	default:
+		if c.router.getUsableLeader(c.cache) == "" {
+			// An answer such as NOT_FOUND comes from the leader; if not, the next call is redirected.
+			c.cache.setAddress(address)
+		}
+		return true
+	}
+	if c.retryTimes == nil {
+		c.retryTimes = map[string]time.Time{}
+	}
+	c.retryTimes[address] = time.Now().Add(cmp.Or(delay, computeRetryInterval(c.startTime)))
+	return false
+}
+
+func (c *groupCall) computeBackoff(minBackoff time.Duration) time.Duration {
+	c.backoffCount++
+	return addJitter(min(minBackoff<<min(c.backoffCount-1, 10), maxRetryInterval))
+}
+
+// checkBucket returns BUCKET_NOT_FOUND if the request was refused because its bucket is deleted.
+func (c *groupCall) checkBucket() error {
+	view := c.router.View()
+	if c.lastError == nil || protocol.GetCode(c.lastError) != protocol.Code_STALE_MAP || view == nil {
+		return nil
+	}
+	var bucketID uint32
+	switch message := c.request.Message.(type) {
+	case *protocol.ProposeRequest:
+		bucketID = message.GetCommand().GetBucketId()
+	case interface{ GetBucketId() uint32 }:
+		bucketID = message.GetBucketId()
+	}
+	if bucket := view.Bucket(bucketID); bucket.GetIsDeleted() {
+		return protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "bucket %q was deleted", bucket.Name)
+	}
+	return nil
+}
+
+// settle cancels the open tries and returns a successful one among them and ended, if there is any.
+func (c *groupCall) settle(ended []try) (success *try) {
+	for _, t := range append(ended, c.tries.cancelAll()...) {
+		switch err := t.getError(); {
+		case err != nil:
+			c.mayHaveTakenEffect = c.mayHaveTakenEffect || MayHaveTakenEffect(err)
+		case success == nil || t.reply == nil:
+			// A try without reply has already filled the caller's Response.
+			success = &t
+		}
+	}
+	return success
+}
+
+// finish returns the result of a successful try or else refusal.
+func (c *groupCall) finish(ended []try, refusal error) error {
+	if success := c.settle(ended); success != nil {
+		c.cache.setAddress(success.address)
+		return success.decodeResult(c.request.Response)
+	}
+	if c.mayHaveTakenEffect {
+		return uncertainError{refusal}
+	}
+	return refusal
+}
+
+func (c *groupCall) giveUp(ctx context.Context) error {
+	if success := c.settle(nil); success != nil {
+		return success.decodeResult(c.request.Response)
+	}
+	operation := fmt.Sprintf("%s on shard %d", c.request.Method, c.cache.groupID)
+	if c.cache.groupID == protocol.ControlGroupID {
+		operation = fmt.Sprintf("%s on the control group", c.request.Method)
+	}
+	return newGiveUpError(operation, c.mayHaveTakenEffect, c.lastError, c.router.getStopCause(ctx))
+}

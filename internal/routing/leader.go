@@ -1,0 +1,156 @@
+package routing
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	// A call waits retryInterval before it asks the same server again. In a long outage that grows to maxRetryInterval.
+	retryInterval    = 50 * time.Millisecond
+	maxRetryInterval = 500 * time.Millisecond
+	// All calls to a group without a known leader share probesPerSecond tries, however many they are.
+	probesPerSecond = 20
+	probeBurst      = 5
+)
+
+// leaderCache tracks the leader of one group.
+type leaderCache struct {
+	groupID uint32
+	// address points to the probable leader's address, or to "" if there is none.
+	address      atomic.Pointer[string]
+	probeLimiter *rate.Limiter
+	cursor       atomic.Uint32
+
+	mu sync.Mutex
+	// changed, if not nil, is closed when a new leader is learned.
+	changed chan struct{}
+}
+
+// getLeaderCache waits for the first map, unless the group is the control group, which the seeds lead to.
+func (r *Router) getLeaderCache(ctx context.Context, groupID uint32) (*leaderCache, error) {
+	slot := &r.leaders[min(groupID, maxShardCount)]
+	if cache := slot.Load(); cache != nil && cache.groupID == groupID {
+		return cache, nil
+	}
+	view := r.View()
+	if groupID != protocol.ControlGroupID {
+		var err error
+		if view, err = r.WaitForView(ctx, 0); err != nil {
+			return nil, err
+		}
+		if groupID >= maxShardCount || view.Group(groupID) == nil {
+			return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "shard %d is not in the cluster map", groupID)
+		}
+	}
+	address := ""
+	if view != nil {
+		address = view.Node(view.Group(groupID).GetPreferredLeaderNodeId()).GetAddress()
+	}
+	cache := &leaderCache{groupID: groupID, probeLimiter: rate.NewLimiter(probesPerSecond, probeBurst)}
+	cache.address.Store(&address)
+	slot.CompareAndSwap(nil, cache)
+	return slot.Load(), nil
+}
+
+func (c *leaderCache) getAddress() string { return *c.address.Load() }
+
+func (c *leaderCache) setAddress(address string) {
+	if c.getAddress() == address {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.address.Store(new(address))
+	if c.changed != nil {
+		close(c.changed)
+		c.changed = nil
+	}
+}
+
+// forget clears the cached leader if it is still address.
+func (c *leaderCache) forget(address string) {
+	if current := c.address.Load(); *current == address {
+		c.address.CompareAndSwap(current, new(string))
+	}
+}
+
+func (c *leaderCache) watch() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.changed == nil {
+		c.changed = make(chan struct{})
+	}
+	return c.changed
+}
+
+// getUsableLeader returns the cached leader's address, or "" if there is none or it is unresponsive.
+func (r *Router) getUsableLeader(cache *leaderCache) string {
+	if address := cache.getAddress(); address != "" && r.pool.IsResponsive(address) {
+		return address
+	}
+	return ""
+}
+
+// recordRedirect notes that the server at address does not lead. Its hint is followed unless a usable
+// leader is known or the hint names an unresponsive server, as followers do until the next election.
+func (r *Router) recordRedirect(cache *leaderCache, address string, leaderNodeID uint32) {
+	cache.forget(address)
+	view := r.View()
+	if view == nil || leaderNodeID == 0 || r.getUsableLeader(cache) != "" {
+		return
+	}
+	if node := view.Node(leaderNodeID); node != nil && node.Address != address && r.pool.IsResponsive(node.Address) {
+		cache.setAddress(node.Address)
+	}
+}
+
+// listCandidates returns the group's responsive replicas or, if there is none, all that might lead.
+func (r *Router) listCandidates(groupID uint32) []string {
+	var addresses []string
+	if view := r.View(); view != nil {
+		for _, replica := range view.Group(groupID).GetReplicas() {
+			if node := view.Node(replica.NodeID()); node != nil {
+				addresses = append(addresses, node.Address)
+			}
+		}
+	}
+	if groupID == protocol.ControlGroupID && !slices.ContainsFunc(addresses, r.pool.IsResponsive) {
+		for _, seed := range r.options.MetadataAddresses {
+			if !slices.Contains(addresses, seed) {
+				addresses = append(addresses, seed)
+			}
+		}
+	}
+	responsive := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return !r.pool.IsResponsive(address) })
+	if len(responsive) > 0 {
+		return responsive
+	}
+	return addresses
+}
+
+// rotate returns the next of a non-empty list of candidates.
+func (c *leaderCache) rotate(candidates []string) string {
+	return candidates[c.cursor.Add(1)%uint32(len(candidates))]
+}
+
+func computeRetryInterval(startTime time.Time) time.Duration {
+	return addJitter(min(max(time.Since(startTime)/32, retryInterval), maxRetryInterval))
+}
+
+// isRetryable reports whether another try, possibly at another server, may end differently.
+func isRetryable(err error) bool {
+	switch protocol.GetCode(err) {
+	case protocol.Code_NOT_LEADER, protocol.Code_UNAVAILABLE, protocol.Code_OVERLOADED, protocol.Code_STALE_MAP, protocol.Code_OUTCOME_UNKNOWN:
+		return true
+	default:
+		return false
+	}
+}

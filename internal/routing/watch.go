@@ -1,0 +1,144 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	// watchWait bounds how long a server that is cut off from the control group can hide a change.
+	watchWait    = 3 * time.Second
+	watchTimeout = watchWait + 10*time.Second
+	// firstFetchHedgeDelay staggers the requests for the first map, so that a paused seed costs only this much.
+	firstFetchHedgeDelay = 25 * time.Millisecond
+	minWatchRetryDelay   = 20 * time.Millisecond
+	maxWatchRetryDelay   = time.Second
+)
+
+func (r *Router) watchMap() {
+	retryDelay := minWatchRetryDelay
+	for r.ctx.Err() == nil {
+		startTime, view := time.Now(), r.view.Load()
+		err := r.pollMap(view)
+		r.setWatchError(err)
+		if r.view.Load() != view || err == nil && time.Since(startTime) >= watchWait/2 {
+			retryDelay = minWatchRetryDelay
+			continue
+		}
+		r.sleep(r.ctx, addJitter(retryDelay))
+		retryDelay = min(2*retryDelay, maxWatchRetryDelay)
+	}
+}
+
+func (r *Router) getWatchError() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.watchError
+}
+
+func (r *Router) setWatchError(err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err != nil && r.watchError == nil && r.ctx.Err() == nil {
+		r.options.Logger.Debug("no metadata server provides the cluster map", "error", err)
+	}
+	r.watchError = err
+	r.broadcastLocked()
+}
+
+// listWatchAddresses returns the metadata servers in random order, the responsive ones first.
+func (r *Router) listWatchAddresses(view *clustermap.View) []string {
+	addresses := slices.Clone(r.options.MetadataAddresses)
+	if view != nil {
+		for _, node := range view.Nodes() {
+			if node.Role == protocol.Role_ROLE_METADATA && node.State != protocol.State_STATE_REMOVED && !slices.Contains(addresses, node.Address) {
+				addresses = append(addresses, node.Address)
+			}
+		}
+	}
+	var responsive, unresponsive []string
+	for _, index := range rand.Perm(len(addresses)) {
+		if address := addresses[index]; r.pool.IsResponsive(address) {
+			responsive = append(responsive, address)
+		} else {
+			unresponsive = append(unresponsive, address)
+		}
+	}
+	return append(responsive, unresponsive...)
+}
+
+// pollMap long-polls one server after another until one answers. An unresponsive server's request stays open.
+func (r *Router) pollMap(view *clustermap.View) error {
+	addresses := r.listWatchAddresses(view)
+	ctx, cancel := context.WithTimeout(r.ctx, watchTimeout)
+	defer cancel()
+	tries := newTrySet(r.pool)
+	defer tries.cancelAll()
+	message := &protocol.WatchMapRequest{KnownEpoch: view.Epoch(), WaitMs: uint32(watchWait.Milliseconds())}
+	lastError := errors.New("no metadata server address is configured")
+	var refusals []error
+	for nextIndex, isHedgeDue := 0, false; ; {
+		for _, ended := range tries.takeEnded() {
+			err := r.installAnswer(ended)
+			if err == nil {
+				return nil
+			}
+			if lastError = err; protocol.GetCode(err) == protocol.Code_UNAUTHENTICATED {
+				refusals = append(refusals, err)
+			}
+		}
+		isExhausted := nextIndex == len(addresses) && len(tries.open) == 0
+		switch {
+		case len(refusals) > len(addresses)/2 || isExhausted && len(refusals) > 0:
+			return refusals[0]
+		case isExhausted:
+			return lastError
+		case nextIndex < len(addresses) && (isHedgeDue || !tries.hasResponsiveServer()):
+			tries.start(addresses[nextIndex], rpc.Request{Method: protocol.Method_WATCH_MAP, Message: message, IsBackground: true})
+			nextIndex, isHedgeDue = nextIndex+1, false
+			continue
+		}
+		var hedgeTimer <-chan time.Time
+		if view == nil && nextIndex < len(addresses) {
+			hedgeTimer = time.After(firstFetchHedgeDelay)
+		}
+		select {
+		case <-tries.events:
+		case <-hedgeTimer:
+			isHedgeDue = true
+		case <-ctx.Done():
+			return protocol.Errorf(protocol.Code_UNAVAILABLE, "no answer to WATCH_MAP within %s", watchTimeout)
+		}
+	}
+}
+
+func (r *Router) installAnswer(ended try) error {
+	delta := new(protocol.ClusterMap)
+	if err := ended.decodeResult(delta); err != nil {
+		return err
+	}
+	r.Install(delta)
+	if r.view.Load() == nil {
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "metadata server %s has no cluster map yet", ended.address)
+	}
+	return nil
+}
+
+// sleep returns early if ctx ends or the router is closed.
+func (r *Router) sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	case <-r.ctx.Done():
+	}
+}
+
+// addJitter returns 75% to 125% of duration.
+func addJitter(duration time.Duration) time.Duration { return duration*3/4 + rand.N(duration/2) }
