@@ -1024,7 +1024,7 @@ func (x *UpdateSettingsRequest) GetSettings() *Settings {
 
 type ClusterStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Without access keys.
+	// Without buckets and access keys.
 	Map    *ClusterMap    `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
 	Nodes  []*NodeStatus  `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Groups []*GroupStatus `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`

@@ -1,0 +1,213 @@
+package admin
+
+import (
+	"context"
+	"strings"
+
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/routing"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// Status summarizes a cluster. Sums over shards omit the leaderless ones, and removed nodes and disks are omitted.
+type Status struct {
+	Epoch uint64 `json:"epoch"`
+	// ShardCount excludes the control group; the two counts after it include that group.
+	ShardCount                uint32 `json:"shard_count"`
+	UnderReplicatedShardCount uint32 `json:"under_replicated_shard_count"`
+	LeaderlessShardCount      uint32 `json:"leaderless_shard_count"`
+	ControlLeader             string `json:"control_leader"`
+	ObjectCount               uint64 `json:"object_count"`
+	ObjectBytes               uint64 `json:"object_bytes"`
+	DegradedStripeCount       uint64 `json:"degraded_stripe_count"`
+	UnreadableStripeCount     uint64 `json:"unreadable_stripe_count"`
+	DownNodeCount             int    `json:"down_node_count"`
+
+	Capacity    Capacity     `json:"capacity"`
+	Repair      Repair       `json:"repair"`
+	Reclamation Reclamation  `json:"reclamation"`
+	Nodes       []NodeStatus `json:"nodes"`
+	// Details is the control leader's reply, from which the other fields are computed.
+	Details *protocol.ClusterStatus `json:"-"`
+}
+
+// Capacity describes the active disks. Disks that share a file system each count all of it.
+type Capacity struct {
+	TotalBytes       uint64  `json:"total_bytes"`
+	FreeBytes        uint64  `json:"free_bytes"`
+	StoredBytes      uint64  `json:"stored_bytes"`
+	MaxDiskUsedRatio float64 `json:"max_disk_used_ratio"`
+	// OfflineDiskCount includes lost disks, but not draining ones.
+	OfflineDiskCount int `json:"offline_disk_count"`
+}
+
+// Repair is the progress of rebuilds and drains. A shard's counters restart when its leader changes.
+type Repair struct {
+	RepairedFragmentCount uint64  `json:"repaired_fragment_count"`
+	RepairedBytes         uint64  `json:"repaired_bytes"`
+	BytesPerSecond        float64 `json:"bytes_per_second"`
+	LostDiskCount         int     `json:"lost_disk_count"`
+	DrainingDiskCount     int     `json:"draining_disk_count"`
+}
+
+// Reclamation is the progress of garbage collection on the disks that report.
+type Reclamation struct {
+	QueuedDeleteCount        uint64 `json:"queued_delete_count"`
+	UnconfirmedFragmentCount uint64 `json:"unconfirmed_fragment_count"`
+	// OldestUnconfirmedAgeSeconds bounds the age of the oldest unreclaimed aborted write, whose fragments stay unconfirmed until they are deleted.
+	OldestUnconfirmedAgeSeconds float64 `json:"oldest_unconfirmed_age_seconds"`
+	// ReclaimedBytes counts from the start of each storage server's process.
+	ReclaimedBytes uint64  `json:"reclaimed_bytes"`
+	BytesPerSecond float64 `json:"bytes_per_second"`
+}
+
+// NodeStatus describes one node. Role and State are lowercase, such as "storage" and "draining".
+type NodeStatus struct {
+	ID             uint32       `json:"id"`
+	Name           string       `json:"name"`
+	Role           string       `json:"role"`
+	Address        string       `json:"address"`
+	Machine        string       `json:"machine"`
+	Rack           string       `json:"rack"`
+	State          string       `json:"state"`
+	IsDown         bool         `json:"is_down"`
+	HeartbeatAgeMs uint64       `json:"heartbeat_age_ms"`
+	ReplicaCount   int          `json:"replica_count"`
+	LeaderCount    int          `json:"leader_count"`
+	Disks          []DiskStatus `json:"disks,omitempty"`
+}
+
+// DiskStatus describes one disk. Its sizes come from the latest heartbeat or, without one, from the map.
+type DiskStatus struct {
+	ID            uint32 `json:"id"`
+	Path          string `json:"path"`
+	State         string `json:"state"`
+	IsOffline     bool   `json:"is_offline"`
+	CapacityBytes uint64 `json:"capacity_bytes"`
+	FreeBytes     uint64 `json:"free_bytes"`
+	StoredBytes   uint64 `json:"stored_bytes"`
+	FragmentCount uint64 `json:"fragment_count"`
+	// DrainedShardCount reaches Status.ShardCount when a draining disk is about to be removed.
+	DrainedShardCount int `json:"drained_shard_count,omitempty"`
+}
+
+// GetStatus asks the control leader for the cluster's state.
+func GetStatus(ctx context.Context, router *routing.Router) (*Status, error) {
+	details := new(protocol.ClusterStatus)
+	if err := router.CallGroup(ctx, protocol.ControlGroupID, rpc.Request{Method: protocol.Method_GET_STATUS, Message: new(protocol.Empty), Response: details}); err != nil {
+		return nil, err
+	}
+	return Summarize(details), nil
+}
+
+// Summarize computes a Status from the control leader's reply.
+func Summarize(details *protocol.ClusterStatus) *Status {
+	view := clustermap.New(details.Map)
+	status := &Status{Epoch: view.Epoch(), ShardCount: view.Settings().GetShardCount(), UnderReplicatedShardCount: details.UnderReplicatedShardCount, Details: details}
+	replicaCounts, leaderCounts, drainedShardCounts := map[uint32]int{}, map[uint32]int{}, map[uint32]int{}
+	for _, group := range details.Groups {
+		status.addGroup(view, group)
+		leaderCounts[group.LeaderNodeId]++
+		for _, replica := range view.Group(group.GroupId).GetReplicas() {
+			replicaCounts[replica.NodeID()]++
+		}
+		for _, diskID := range group.Report.GetRepair().GetDrainedDiskIds() {
+			drainedShardCounts[diskID]++
+		}
+	}
+	diskReports := map[uint32]*protocol.DiskReport{}
+	for _, node := range details.Nodes {
+		for _, report := range node.Disks {
+			diskReports[report.DiskId] = report
+		}
+	}
+	disks := map[uint32][]DiskStatus{}
+	for _, disk := range view.Disks() {
+		if disk.State != protocol.State_STATE_REMOVED {
+			diskStatus := status.addDisk(disk, diskReports[disk.Id])
+			diskStatus.DrainedShardCount = drainedShardCounts[disk.Id]
+			disks[disk.NodeId] = append(disks[disk.NodeId], diskStatus)
+		}
+	}
+	for _, reported := range details.Nodes {
+		node := view.Node(reported.NodeId)
+		if node.State == protocol.State_STATE_REMOVED {
+			continue
+		}
+		if reported.IsDown {
+			status.DownNodeCount++
+		}
+		status.Nodes = append(status.Nodes, NodeStatus{
+			ID: node.Id, Name: node.Name, Role: formatEnum(node.Role.String()), Address: node.Address, Machine: node.Machine, Rack: node.Rack,
+			State: formatEnum(node.State.String()), IsDown: reported.IsDown, HeartbeatAgeMs: reported.HeartbeatAgeMs,
+			ReplicaCount: replicaCounts[node.Id], LeaderCount: leaderCounts[node.Id], Disks: disks[node.Id],
+		})
+	}
+	if sampleCount := len(details.History); sampleCount > 0 {
+		latest := details.History[sampleCount-1]
+		status.Repair.BytesPerSecond, status.Reclamation.BytesPerSecond = latest.RepairedBytesPerSecond, latest.ReclaimedBytesPerSecond
+	}
+	return status
+}
+
+func (s *Status) addGroup(view *clustermap.View, group *protocol.GroupStatus) {
+	if group.LeaderNodeId == 0 {
+		s.LeaderlessShardCount++
+	}
+	if group.GroupId == protocol.ControlGroupID {
+		s.ControlLeader = view.Node(group.LeaderNodeId).GetName()
+		return
+	}
+	report, repair := group.Report, group.Report.GetRepair()
+	s.ObjectCount += report.GetObjectCount()
+	s.ObjectBytes += report.GetObjectBytes()
+	s.Reclamation.QueuedDeleteCount += report.GetQueuedDeleteCount()
+	s.DegradedStripeCount += repair.GetDegradedStripeCount()
+	s.UnreadableStripeCount += repair.GetUnreadableStripeCount()
+	s.Repair.RepairedFragmentCount += repair.GetRepairedFragmentCount()
+	s.Repair.RepairedBytes += repair.GetRepairedBytes()
+}
+
+// addDisk adds a disk to the totals and returns its own status. report may be nil.
+func (s *Status) addDisk(disk *protocol.Disk, report *protocol.DiskReport) DiskStatus {
+	status := DiskStatus{
+		ID: disk.Id, Path: disk.Path, State: formatEnum(disk.State.String()), IsOffline: disk.IsOffline || report.GetIsOffline(),
+		CapacityBytes: disk.CapacityBytes, FreeBytes: disk.FreeBytes, StoredBytes: disk.StoredBytes, FragmentCount: report.GetFragmentCount(),
+	}
+	if report != nil && !report.IsOffline {
+		status.CapacityBytes, status.FreeBytes, status.StoredBytes = report.CapacityBytes, report.FreeBytes, report.StoredBytes
+	}
+	s.Reclamation.UnconfirmedFragmentCount += report.GetUnconfirmedFragmentCount()
+	s.Reclamation.ReclaimedBytes += report.GetReclaimedBytes()
+	s.Reclamation.OldestUnconfirmedAgeSeconds = max(s.Reclamation.OldestUnconfirmedAgeSeconds, float64(report.GetOldestUnconfirmedAgeMs())/1000)
+	if status.IsOffline && disk.State != protocol.State_STATE_DRAINING {
+		s.Capacity.OfflineDiskCount++
+	}
+	switch disk.State {
+	case protocol.State_STATE_ACTIVE:
+		s.Capacity.TotalBytes += status.CapacityBytes
+		s.Capacity.FreeBytes += status.FreeBytes
+		s.Capacity.StoredBytes += status.StoredBytes
+		s.Capacity.MaxDiskUsedRatio = max(s.Capacity.MaxDiskUsedRatio, ComputeUsedRatio(status.CapacityBytes, status.FreeBytes))
+	case protocol.State_STATE_LOST:
+		s.Repair.LostDiskCount++
+	case protocol.State_STATE_DRAINING:
+		s.Repair.DrainingDiskCount++
+	}
+	return status
+}
+
+// ComputeUsedRatio returns the share of capacityBytes that is not free, or 0 for an unknown capacity.
+func ComputeUsedRatio(capacityBytes, freeBytes uint64) float64 {
+	if capacityBytes <= freeBytes {
+		return 0
+	}
+	return float64(capacityBytes-freeBytes) / float64(capacityBytes)
+}
+
+// formatEnum turns "STATE_ACTIVE" into "active".
+func formatEnum(name string) string {
+	_, value, _ := strings.Cut(name, "_")
+	return strings.ToLower(value)
+}

@@ -1,0 +1,192 @@
+// Package agent is a node's side of the control protocol. It registers the node, sends its heartbeats,
+// witnesses the metadata servers' sync counts, and caches the cluster map on disk, so that the node can
+// restart and serve while the control group is down.
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/routing"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	mapFileName     = "cluster-map"
+	witnessFileName = "witness"
+	// The mean intervals between writes of a file whose content keeps changing. Sync counts
+	// advance even in an idle cluster, and are answered from memory meanwhile.
+	mapSaveInterval     = 10 * time.Second
+	witnessSaveInterval = time.Minute
+)
+
+// Options are the dependencies of an Agent.
+type Options struct {
+	FS vfs.FS
+	// Directory is created if it is absent.
+	Directory string
+	ClusterID string
+	Router    *routing.Router
+	// Server is nil for a node without a native listener.
+	Server *rpc.Server
+	Logger *slog.Logger
+}
+
+// Agent runs in every node.
+type Agent struct {
+	options   Options
+	ctx       context.Context
+	cancel    context.CancelFunc
+	workers   sync.WaitGroup
+	witness   witness
+	heartbeat atomic.Pointer[heartbeatSource]
+
+	// saveMutex serializes the file writes and guards the fields below.
+	saveMutex            sync.Mutex
+	savedEpoch           uint64
+	savedWitnessRevision uint64
+}
+
+// Open installs the cached map in the router, and starts to serve GET_WITNESS and to save changes.
+// It refuses a directory of another cluster.
+func Open(options Options) (*Agent, error) {
+	a := &Agent{options: options}
+	if err := a.loadState(); err != nil {
+		return nil, err
+	}
+	a.ctx, a.cancel = context.WithCancel(context.Background())
+	if options.Server != nil {
+		rpc.Handle(options.Server, protocol.Method_GET_WITNESS, rpc.AccessNode,
+			func(_ context.Context, _ *rpc.Call, request *protocol.GetWitnessRequest) (rpc.Message, error) {
+				return &protocol.GetWitnessResponse{Count: a.witness.getCount(request.StoreId)}, nil
+			})
+		rpc.Handle(options.Server, protocol.Method_GET_HEARTBEAT, rpc.AccessNode, a.getHeartbeat)
+		a.workers.Go(a.enforceRevocations)
+	}
+	a.workers.Go(func() {
+		a.followMap(func(*clustermap.View) {
+			a.logSaveError(a.saveMap())
+			a.sleepWithJitter(mapSaveInterval)
+		})
+	})
+	a.workers.Go(func() {
+		for a.sleepWithJitter(witnessSaveInterval) {
+			a.logSaveError(a.saveWitness())
+		}
+	})
+	return a, nil
+}
+
+// AddWitnessSource adds another source of sync counts to the answers of GET_WITNESS.
+func (a *Agent) AddWitnessSource(source func(storeID uint64) uint64) { a.witness.addSource(source) }
+
+// Close stops the heartbeats and saves what has changed.
+func (a *Agent) Close() {
+	a.cancel()
+	a.workers.Wait()
+	a.logSaveError(errors.Join(a.saveMap(), a.saveWitness()))
+}
+
+func (a *Agent) loadState() error {
+	if err := filesystem.CreateDirectory(a.options.FS, a.options.Directory); err != nil {
+		return err
+	}
+	counts, clusterMap := new(protocol.HeartbeatResponse), new(protocol.ClusterMap)
+	hasCounts, err := a.loadFile(witnessFileName, counts)
+	if err != nil {
+		return err
+	}
+	hasMap, err := a.loadFile(mapFileName, clusterMap)
+	if err != nil {
+		return err
+	}
+	if hasMap {
+		a.savedEpoch = clusterMap.Epoch
+		a.options.Router.Install(clusterMap)
+	}
+	if !hasCounts {
+		// This marks the directory with the cluster ID before anything else is stored in it.
+		return a.saveFile(witnessFileName, new(protocol.HeartbeatResponse))
+	}
+	a.witness.record(counts.SyncCounts)
+	_, a.savedWitnessRevision = a.witness.listCounts()
+	return nil
+}
+
+func (a *Agent) saveMap() error {
+	a.saveMutex.Lock()
+	defer a.saveMutex.Unlock()
+	if view := a.options.Router.View(); view.Epoch() > a.savedEpoch {
+		if err := a.saveFile(mapFileName, view.Delta(0)); err != nil {
+			return err
+		}
+		a.savedEpoch = view.Epoch()
+	}
+	return nil
+}
+
+func (a *Agent) saveWitness() error {
+	a.saveMutex.Lock()
+	defer a.saveMutex.Unlock()
+	if counts, revision := a.witness.listCounts(); revision > a.savedWitnessRevision {
+		if err := a.saveFile(witnessFileName, &protocol.HeartbeatResponse{SyncCounts: counts}); err != nil {
+			return err
+		}
+		a.savedWitnessRevision = revision
+	}
+	return nil
+}
+
+// logSaveError does not stop the node: a full disk must still serve reads and deletes.
+func (a *Agent) logSaveError(err error) {
+	if err != nil {
+		a.options.Logger.Warn("cannot save the node's control state", "error", err)
+	}
+}
+
+// followMap calls handle with the present view and after changes, until the agent is closed.
+func (a *Agent) followMap(handle func(*clustermap.View)) {
+	changed, unsubscribe := a.options.Router.Subscribe()
+	defer unsubscribe()
+	for a.ctx.Err() == nil {
+		if view := a.options.Router.View(); view != nil {
+			handle(view)
+		}
+		select {
+		case <-changed:
+		case <-a.ctx.Done():
+		}
+	}
+}
+
+func (a *Agent) enforceRevocations() {
+	var checkedEpoch uint64
+	a.followMap(func(view *clustermap.View) {
+		if slices.ContainsFunc(view.Keys(), func(key *protocol.AccessKey) bool { return key.IsRevoked && key.Epoch > checkedEpoch }) {
+			a.options.Server.CloseConnections(func(keyID string) bool { return view.Key(keyID).GetIsRevoked() })
+		}
+		checkedEpoch = view.Epoch()
+	})
+}
+
+// sleepWithJitter sleeps for 0.8 to 1.2 times interval, which spreads out nodes that started together.
+// It returns false if the agent was closed.
+func (a *Agent) sleepWithJitter(interval time.Duration) bool {
+	select {
+	case <-time.After(interval*4/5 + rand.N(interval*2/5)):
+		return true
+	case <-a.ctx.Done():
+		return false
+	}
+}
