@@ -1,0 +1,87 @@
+package inventory
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
+)
+
+const (
+	certificateLifetime = 10 * 365 * 24 * time.Hour
+	// certificateBackdating tolerates clocks that are behind.
+	certificateBackdating = 30 * 24 * time.Hour
+)
+
+// keyPair holds a certificate and its private key in PEM.
+type keyPair struct {
+	Certificate string `toml:"certificate,multiline"`
+	PrivateKey  string `toml:"private_key,multiline"`
+}
+
+func createAuthority(clusterID string) (keyPair, error) {
+	return createKeyPair(&x509.Certificate{
+		Subject:               pkix.Name{CommonName: "cpstore CA " + clusterID, SerialNumber: rand.Text()},
+		KeyUsage:              x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		MaxPathLenZero:        true,
+	}, nil)
+}
+
+// createNodeCertificate covers the native server name, and the node's own host for HTTP clients.
+func createNodeCertificate(authority keyPair, server config.Server) (keyPair, error) {
+	issuer, err := tls.X509KeyPair([]byte(authority.Certificate), []byte(authority.PrivateKey))
+	if err != nil {
+		return keyPair{}, fmt.Errorf("load the certificate authority: %w", err)
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: server.Name},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+		DNSNames:    []string{config.TLSServerName},
+	}
+	host := getHost(server.Address)
+	if ip := net.ParseIP(host); ip != nil {
+		template.IPAddresses = []net.IP{ip}
+	} else {
+		template.DNSNames = append(template.DNSNames, host)
+	}
+	if server.Domain != "" {
+		template.DNSNames = append(template.DNSNames, server.Domain, "*."+server.Domain)
+	}
+	return createKeyPair(template, &issuer)
+}
+
+// createKeyPair signs template with issuer, or with its own key if issuer is nil.
+func createKeyPair(template *x509.Certificate, issuer *tls.Certificate) (keyPair, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return keyPair{}, err
+	}
+	if issuer == nil {
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	now := time.Now()
+	template.NotBefore, template.NotAfter = now.Add(-certificateBackdating), now.Add(certificateLifetime)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
+	if err != nil {
+		return keyPair{}, fmt.Errorf("create the certificate of %s: %w", template.Subject.CommonName, err)
+	}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return keyPair{}, err
+	}
+	return keyPair{
+		Certificate: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})),
+		PrivateKey:  string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})),
+	}, nil
+}

@@ -1,0 +1,103 @@
+package inventory
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
+)
+
+// Names in the directory that Write fills.
+const (
+	ClientFileName     = "client.toml"
+	CAFileName         = "ca.pem"
+	NodesDirectoryName = "nodes"
+	secretsFileName    = "secrets.toml"
+)
+
+// Deployment holds the configuration of every node, in inventory order, and of the first administrator.
+type Deployment struct {
+	Nodes  []config.Node
+	Client config.Client
+}
+
+// Generate builds the configurations for a valid inventory.
+func Generate(inventory Inventory, secrets *Secrets) (Deployment, error) {
+	isTLSEnabled := inventory.isTLSEnabled()
+	template := config.Node{ClusterID: secrets.ClusterID, MetadataAddresses: inventory.listMetadataAddresses()}
+	for _, credential := range secrets.Credentials {
+		template.NodeSecrets = append(template.NodeSecrets, credential.NodeSecret)
+		if isTLSEnabled {
+			template.CACertificate += credential.Authority.Certificate
+		}
+	}
+	deployment := Deployment{Client: template.GetClientConfig()}
+	deployment.Client.AccessKey, deployment.Client.SecretKey = secrets.Genesis.AdminAccessKey, secrets.Genesis.AdminSecretKey
+	for _, server := range inventory.Servers {
+		node := template
+		node.Server = server
+		if server.Role == config.RoleMetadata {
+			node.Genesis = &secrets.Genesis
+		}
+		if isTLSEnabled {
+			pair, err := createNodeCertificate(secrets.Credentials[0].Authority, server)
+			if err != nil {
+				return Deployment{}, err
+			}
+			node.Certificate, node.PrivateKey = pair.Certificate, pair.PrivateKey
+		}
+		deployment.Nodes = append(deployment.Nodes, node)
+	}
+	return deployment, nil
+}
+
+// Write generates the configurations into directory, reusing the secrets that
+// it already holds. rotationStep is "", "add", "switch" or "retire".
+func Write(inventory Inventory, directory, rotationStep string) (Deployment, error) {
+	if err := os.MkdirAll(filepath.Join(directory, NodesDirectoryName), 0o700); err != nil {
+		return Deployment{}, err
+	}
+	secretsPath := filepath.Join(directory, secretsFileName)
+	secrets, err := loadSecrets(secretsPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		secrets, err = NewSecrets(inventory)
+	}
+	if err == nil && rotationStep != "" {
+		err = secrets.rotate(rotationStep)
+	}
+	if err != nil {
+		return Deployment{}, err
+	}
+	deployment, err := Generate(inventory, secrets)
+	if err != nil {
+		return Deployment{}, err
+	}
+	// The secrets come first: no configuration may exist whose secrets could be lost.
+	if err := config.WriteFile(secretsPath, secrets); err != nil {
+		return Deployment{}, err
+	}
+	return deployment, deployment.writeFiles(directory)
+}
+
+// GetNodePath returns the configuration file of a node in a directory that Write filled.
+func GetNodePath(directory, nodeName string) string {
+	return filepath.Join(directory, NodesDirectoryName, nodeName+".toml")
+}
+
+func (d Deployment) writeFiles(directory string) error {
+	for _, node := range d.Nodes {
+		if err := config.WriteFile(GetNodePath(directory, node.Name), node); err != nil {
+			return err
+		}
+	}
+	if d.Client.CACertificate != "" {
+		if err := renameio.WriteFile(filepath.Join(directory, CAFileName), []byte(d.Client.CACertificate), 0o644); err != nil {
+			return err
+		}
+	}
+	return config.WriteFile(filepath.Join(directory, ClientFileName), d.Client)
+}
