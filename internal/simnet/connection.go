@@ -1,0 +1,200 @@
+package simnet
+
+import (
+	"io"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// windowBytes is how much unread data one direction holds before Write blocks.
+const windowBytes = 1 << 20
+
+// signal is a condition variable whose wait can time out.
+type signal struct{ channel chan struct{} }
+
+func (s *signal) broadcast() {
+	if s.channel != nil {
+		close(s.channel)
+		s.channel = nil
+	}
+}
+
+// wait releases mu until a broadcast, the closing of done, or deadline unless that is zero.
+func (s *signal) wait(mu *sync.Mutex, done <-chan struct{}, deadline time.Time) {
+	if s.channel == nil {
+		s.channel = make(chan struct{})
+	}
+	channel := s.channel
+	mu.Unlock()
+	defer mu.Lock()
+	var timer <-chan time.Time
+	if !deadline.IsZero() {
+		timer = time.After(time.Until(deadline))
+	}
+	select {
+	case <-channel:
+	case <-done:
+	case <-timer:
+	}
+}
+
+type segment struct {
+	data        []byte
+	arrivalTime time.Time
+}
+
+// pipe is one direction of a connection.
+type pipe struct {
+	link           link
+	segments       []segment
+	byteCount      int
+	isWriterClosed bool
+	isReaderClosed bool
+	isReset        bool
+	changed        signal
+}
+
+func (p *pipe) reset() { p.segments, p.byteCount, p.isReset = nil, 0, true }
+
+// take moves data of the first segment to target.
+func (p *pipe) take(target []byte) int {
+	first := &p.segments[0]
+	byteCount := copy(target, first.data)
+	if first.data = first.data[byteCount:]; len(first.data) == 0 {
+		first.data, p.segments = nil, p.segments[1:]
+	}
+	p.byteCount -= byteCount
+	p.changed.broadcast()
+	return byteCount
+}
+
+// connection is one end of a connection.
+type connection struct {
+	host                        *Host
+	localAddress, remoteAddress string
+	incoming, outgoing          *pipe
+	readDeadline, writeDeadline time.Time
+	isResetLocally              bool
+}
+
+func newConnectionPair(dialer *Host, l *listener) (client, server *connection) {
+	toServer, toClient := &pipe{link: link{dialer.name, l.host.name}}, &pipe{link: link{l.host.name, dialer.name}}
+	clientAddress := net.JoinHostPort(dialer.name, "0")
+	client = &connection{host: dialer, localAddress: clientAddress, remoteAddress: l.address, incoming: toClient, outgoing: toServer}
+	server = &connection{host: l.host, localAddress: l.address, remoteAddress: clientAddress, incoming: toServer, outgoing: toClient}
+	dialer.network.connections[client], dialer.network.connections[server] = struct{}{}, struct{}{}
+	return client, server
+}
+
+// canHearPeerLocked reports whether data, a close or a reset from the peer can arrive.
+func (c *connection) canHearPeerLocked() bool {
+	n, l := c.host.network, c.incoming.link
+	return !n.isBlockedLocked(l) && !n.stalledHosts[l.from] && !n.stalledHosts[l.to]
+}
+
+// checkLocked returns the error, if any, that ends a read or a write.
+func (c *connection) checkLocked(operation string, deadline time.Time) error {
+	switch {
+	case c.incoming.isReaderClosed:
+		return newOpError(operation, c.remoteAddress, net.ErrClosed)
+	case c.isResetLocally || c.incoming.isReset && c.canHearPeerLocked():
+		return newOpError(operation, c.remoteAddress, syscall.ECONNRESET)
+	case !deadline.IsZero() && !time.Now().Before(deadline):
+		return newOpError(operation, c.remoteAddress, os.ErrDeadlineExceeded)
+	}
+	return nil
+}
+
+func (c *connection) Read(target []byte) (int, error) {
+	mu, p := &c.host.network.mu, c.incoming
+	mu.Lock()
+	defer mu.Unlock()
+	for {
+		if err := c.checkLocked("read", c.readDeadline); err != nil {
+			return 0, err
+		}
+		wakeTime := c.readDeadline
+		switch {
+		case !c.canHearPeerLocked():
+		case len(p.segments) == 0:
+			if p.isWriterClosed {
+				return 0, io.EOF
+			}
+		case !time.Now().Before(p.segments[0].arrivalTime):
+			return p.take(target), nil
+		case wakeTime.IsZero() || p.segments[0].arrivalTime.Before(wakeTime):
+			wakeTime = p.segments[0].arrivalTime
+		}
+		p.changed.wait(mu, nil, wakeTime)
+	}
+}
+
+func (c *connection) Write(data []byte) (writeCount int, err error) {
+	n, p := c.host.network, c.outgoing
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for writeCount < len(data) {
+		if err := c.checkLocked("write", c.writeDeadline); err != nil {
+			return writeCount, err
+		}
+		if p.isReaderClosed && c.canHearPeerLocked() {
+			return writeCount, newOpError("write", c.remoteAddress, syscall.EPIPE)
+		}
+		byteCount := min(len(data)-writeCount, windowBytes-p.byteCount)
+		if byteCount == 0 {
+			p.changed.wait(&n.mu, nil, c.writeDeadline)
+			continue
+		}
+		p.segments = append(p.segments, segment{slices.Clone(data[writeCount:][:byteCount]), time.Now().Add(n.getDelayLocked(p.link))})
+		p.byteCount += byteCount
+		writeCount += byteCount
+		p.changed.broadcast()
+	}
+	return writeCount, nil
+}
+
+func (c *connection) Close() error {
+	c.update(c.closeLocked)
+	return nil
+}
+
+func (c *connection) closeLocked() {
+	c.incoming.isReaderClosed, c.outgoing.isWriterClosed = true, true
+	c.incoming.changed.broadcast()
+	c.outgoing.changed.broadcast()
+	delete(c.host.network.connections, c)
+}
+
+func (c *connection) update(change func()) {
+	c.host.network.mu.Lock()
+	defer c.host.network.mu.Unlock()
+	change()
+}
+
+func (c *connection) SetDeadline(deadline time.Time) error {
+	_ = c.SetReadDeadline(deadline)
+	return c.SetWriteDeadline(deadline)
+}
+
+func (c *connection) SetReadDeadline(deadline time.Time) error {
+	c.update(func() {
+		c.readDeadline = deadline
+		c.incoming.changed.broadcast()
+	})
+	return nil
+}
+
+func (c *connection) SetWriteDeadline(deadline time.Time) error {
+	c.update(func() {
+		c.writeDeadline = deadline
+		c.outgoing.changed.broadcast()
+	})
+	return nil
+}
+
+func (c *connection) LocalAddr() net.Addr  { return simulatedAddress(c.localAddress) }
+func (c *connection) RemoteAddr() net.Addr { return simulatedAddress(c.remoteAddress) }

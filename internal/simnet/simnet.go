@@ -1,0 +1,257 @@
+// Package simnet is an in-memory network of named hosts, with faults, for tests inside
+// testing/synctest. Its connections behave like TCP: reliable, ordered, with a bounded window.
+package simnet
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// link is the direction from one host to another.
+type link struct{ from, to string }
+
+// Network connects hosts. Its methods are safe for concurrent use.
+type Network struct {
+	// mu guards the whole network, its hosts and their connections.
+	mu        sync.Mutex
+	hosts     map[string]*Host
+	listeners map[string]*listener
+	// addressOwners remembers which host last listened on an address.
+	addressOwners map[string]string
+	connections   map[*connection]struct{}
+
+	blockedLinks  map[link]bool
+	isolatedHosts map[string]bool
+	stalledHosts  map[string]bool
+	// poweredOffHosts are unreachable until Host restarts them.
+	poweredOffHosts map[string]bool
+	delays          map[link]time.Duration
+	defaultDelay    time.Duration
+	// faultsChanged wakes blocked dials.
+	faultsChanged signal
+}
+
+// New returns a network without faults or delay.
+func New() *Network {
+	return &Network{
+		hosts: map[string]*Host{}, listeners: map[string]*listener{}, addressOwners: map[string]string{},
+		connections: map[*connection]struct{}{}, blockedLinks: map[link]bool{}, isolatedHosts: map[string]bool{},
+		stalledHosts: map[string]bool{}, poweredOffHosts: map[string]bool{}, delays: map[link]time.Duration{},
+	}
+}
+
+// Host returns the named host, starting it if it is new or has crashed.
+func (n *Network) Host(name string) *Host {
+	var host *Host
+	n.update(func() {
+		if n.hosts[name] == nil {
+			n.hosts[name] = &Host{network: n, name: name}
+			delete(n.poweredOffHosts, name)
+		}
+		host = n.hosts[name]
+	})
+	return host
+}
+
+// update changes the faults and wakes everything that they may have blocked.
+func (n *Network) update(change func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	change()
+	n.faultsChanged.broadcast()
+	for c := range n.connections {
+		c.incoming.changed.broadcast()
+		c.outgoing.changed.broadcast()
+	}
+}
+
+// Block holds back everything that from sends to to, until Heal. Neither can dial the other.
+func (n *Network) Block(from, to string) { n.update(func() { n.blockedLinks[link{from, to}] = true }) }
+
+// Partition blocks both directions between each host of one side and each host of the other.
+func (n *Network) Partition(side, otherSide []string) {
+	for _, host := range side {
+		for _, otherHost := range otherSide {
+			n.Block(host, otherHost)
+			n.Block(otherHost, host)
+		}
+	}
+}
+
+// Isolate partitions a host from all others, until Heal.
+func (n *Network) Isolate(name string) { n.update(func() { n.isolatedHosts[name] = true }) }
+
+// Heal ends every Block, Partition and Isolate. The data that was held back arrives.
+func (n *Network) Heal() {
+	n.update(func() {
+		clear(n.blockedLinks)
+		clear(n.isolatedHosts)
+	})
+}
+
+// Stall makes a host look like a paused process until Resume: dials to it succeed, but no data enters or leaves it.
+func (n *Network) Stall(name string) { n.update(func() { n.stalledHosts[name] = true }) }
+
+// Resume ends Stall.
+func (n *Network) Resume(name string) { n.update(func() { delete(n.stalledHosts, name) }) }
+
+// SetDelay sets the one-way delay of the data that from sends to to.
+func (n *Network) SetDelay(from, to string, delay time.Duration) {
+	n.update(func() { n.delays[link{from, to}] = delay })
+}
+
+// SetDefaultDelay sets the one-way delay of the links without a SetDelay.
+func (n *Network) SetDefaultDelay(delay time.Duration) { n.update(func() { n.defaultDelay = delay }) }
+
+// ResetConnections breaks a host's connections and drops their undelivered data.
+func (n *Network) ResetConnections(name string) { n.update(func() { n.resetLocked(name) }) }
+
+func (n *Network) resetLocked(name string) {
+	for c := range n.connections {
+		if c.host.name == name {
+			c.incoming.reset()
+			c.outgoing.reset()
+			c.isResetLocally = true
+		}
+	}
+}
+
+// Crash acts like killing a host's process: its connections are reset and its listeners closed. The
+// *Host stays unusable, so the old process's goroutines cannot reach anyone; Host returns a new one.
+func (n *Network) Crash(name string) { n.update(func() { n.crashLocked(name) }) }
+
+// PowerOff is Crash, except that peers get silence in place of resets and refusals until Host restarts it.
+func (n *Network) PowerOff(name string) {
+	n.update(func() {
+		n.poweredOffHosts[name] = true
+		n.crashLocked(name)
+	})
+}
+
+func (n *Network) crashLocked(name string) {
+	n.resetLocked(name)
+	for _, l := range n.listeners {
+		if l.host.name == name {
+			l.closeLocked()
+		}
+	}
+	delete(n.hosts, name)
+}
+
+func (n *Network) isBlockedLocked(l link) bool {
+	return n.poweredOffHosts[l.from] || n.poweredOffHosts[l.to] ||
+		l.from != l.to && (n.blockedLinks[l] || n.isolatedHosts[l.from] || n.isolatedHosts[l.to])
+}
+
+func (n *Network) getDelayLocked(l link) time.Duration {
+	if delay, isSet := n.delays[l]; isSet {
+		return delay
+	}
+	return n.defaultDelay
+}
+
+// Host is one run of a named host. It implements rpc.Network.
+type Host struct {
+	network *Network
+	name    string
+}
+
+func (h *Host) isCrashedLocked() bool { return h.network.hosts[h.name] != h }
+
+// Listen accepts connections to address, which may be any string that is not in use.
+func (h *Host) Listen(address string) (net.Listener, error) {
+	n := h.network
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	switch {
+	case h.isCrashedLocked():
+		return nil, newOpError("listen", address, syscall.ENETDOWN)
+	case n.listeners[address] != nil:
+		return nil, newOpError("listen", address, syscall.EADDRINUSE)
+	}
+	l := &listener{host: h, address: address}
+	n.listeners[address], n.addressOwners[address] = l, h.name
+	return l, nil
+}
+
+// Dial connects to address. It waits while either direction is blocked, and is refused without a listener.
+func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
+	n := h.network
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for {
+		owner := n.addressOwners[address]
+		switch l := n.listeners[address]; {
+		case ctx.Err() != nil:
+			return nil, newOpError("dial", address, ctx.Err())
+		case h.isCrashedLocked():
+			return nil, newOpError("dial", address, syscall.ENETDOWN)
+		case n.isBlockedLocked(link{h.name, owner}) || n.isBlockedLocked(link{owner, h.name}):
+			n.faultsChanged.wait(&n.mu, ctx.Done(), time.Time{})
+		case l == nil:
+			return nil, newOpError("dial", address, syscall.ECONNREFUSED)
+		default:
+			client, server := newConnectionPair(h, l)
+			l.backlog = append(l.backlog, server)
+			l.changed.broadcast()
+			return client, nil
+		}
+	}
+}
+
+type listener struct {
+	host     *Host
+	address  string
+	backlog  []*connection
+	isClosed bool
+	changed  signal
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	n := l.host.network
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for len(l.backlog) == 0 {
+		if l.isClosed {
+			return nil, newOpError("accept", l.address, net.ErrClosed)
+		}
+		l.changed.wait(&n.mu, nil, time.Time{})
+	}
+	c := l.backlog[0]
+	l.backlog = slices.Delete(l.backlog, 0, 1)
+	return c, nil
+}
+
+func (l *listener) Close() error {
+	l.host.network.mu.Lock()
+	defer l.host.network.mu.Unlock()
+	l.closeLocked()
+	return nil
+}
+
+func (l *listener) closeLocked() {
+	if l.isClosed {
+		return
+	}
+	for _, c := range l.backlog {
+		c.closeLocked()
+	}
+	l.isClosed, l.backlog = true, nil
+	delete(l.host.network.listeners, l.address)
+	l.changed.broadcast()
+}
+
+func (l *listener) Addr() net.Addr { return simulatedAddress(l.address) }
+
+type simulatedAddress string
+
+func (simulatedAddress) Network() string  { return "simnet" }
+func (a simulatedAddress) String() string { return string(a) }
+
+func newOpError(operation, address string, err error) error {
+	return &net.OpError{Op: operation, Net: "simnet", Addr: simulatedAddress(address), Err: err}
+}
