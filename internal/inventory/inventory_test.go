@@ -45,7 +45,7 @@ func TestLoadAcceptsWindowsEncodings(t *testing.T) {
 func TestLoadNamesTheCause(t *testing.T) {
 	for _, mistake := range []struct{ old, replacement, message string }{
 		{"shard_count", "shards", `:5: unknown key "settings.shards"`},
-		{"shard_count = 64", `read_lease = 300`, ":5:"},
+		{"shard_count = 64", `read_lease = 300`, `invalid duration "300"`},
 		{"shard_count = 64", `read_lease = "5 minutes"`, `invalid duration "5 minutes"`},
 		{"shard_count = 64", `inline_limit = "1 MiB"`, "inline_limit"},
 		{`role = "gateway"`, `role = "s3"`, `role is "s3"`},
