@@ -1,0 +1,287 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+var modelKeys = []string{"a", "b"}
+
+// modelObject is a version with the original attempt ID of each stripe.
+type modelObject struct {
+	version    uint64
+	attemptIDs [][]byte
+}
+
+type modelRead struct {
+	key          string
+	object       modelObject
+	copies       []fragmentCopy
+	expiryUnixMs int64
+}
+
+type modelUpload struct {
+	key   string
+	id    []byte
+	parts []*protocol.Part
+}
+
+// model plays clients, storage servers and a network that loses, delays and
+// duplicates commands. It checks each result against what earlier results imply.
+type model struct {
+	*replica
+	rapidT *rapid.T
+	// follower applies the same log, and reloads its cached state before each entry.
+	follower *replica
+	sent     []*protocol.Command
+	uploads  []*modelUpload
+	reads    []*modelRead
+	objects  map[string]modelObject
+	outcomes map[string]*protocol.Outcome
+	// attached maps a part ID and an offset to the last attempt that was attached there.
+	attached map[string][]byte
+	staged   []fragmentCopy
+	// verdicts holds each copy's last verdict, and is dead after a delete too.
+	verdicts map[fragmentCopy]protocol.Verdict
+	// undeleted holds the copies that storage servers keep until they receive a delete.
+	undeleted map[fragmentCopy]bool
+}
+
+func drawElement[Element any](m *model, label string, elements []Element) Element {
+	if len(elements) == 0 {
+		m.rapidT.Skip("no " + label)
+	}
+	// Counting from the end makes rapid favor recent elements.
+	return elements[len(elements)-1-rapid.IntRange(0, len(elements)-1).Draw(m.rapidT, label)]
+}
+
+func (m *model) drawKey() string { return drawElement(m, "key", modelKeys) }
+
+// sendCommand delivers a command now, or only if redeliverCommand draws it.
+func (m *model) sendCommand(command *protocol.Command, stagedStripes ...*protocol.Stripe) {
+	m.sent, m.staged = append(m.sent, command), append(m.staged, listCopies(stagedStripes...)...)
+	if rapid.IntRange(0, 5).Draw(m.rapidT, "delay") < 5 {
+		m.deliverCommand(command)
+	}
+}
+
+func (m *model) deliverCommand(command *protocol.Command) {
+	result := m.apply(command)
+	require.NotEqual(m.t, protocol.Code_INVALID_ARGUMENT, result.Error.GetCode(), result.Error.GetMessage())
+	if attach := command.GetAttachAttempt(); attach != nil && result.Error == nil {
+		m.attached[fmt.Sprint(attach.PartId, attach.Stripe.Offset)] = attach.Stripe.AttemptId
+	}
+	if result.Outcome != nil {
+		m.checkOutcome(command, result.Outcome)
+	}
+}
+
+func (m *model) checkOutcome(command *protocol.Command, outcome *protocol.Outcome) {
+	commit, deletion := command.GetCommit(), command.GetDelete()
+	writeID := command.Key + string(slices.Concat(commit.GetWrite().GetId(), deletion.GetWrite().GetId(), command.GetResolveWrite().GetWrite().GetId()))
+	if recorded := m.outcomes[writeID]; recorded != nil {
+		require.True(m.t, recorded.EqualVT(outcome), "outcome changed from %v to %v", recorded, outcome)
+		return
+	}
+	m.outcomes[writeID] = outcome
+	condition, current := commit.GetCondition(), m.objects[command.Key].version
+	switch {
+	case commit == nil && deletion == nil:
+		require.Equal(m.t, kindAborted, outcome.Kind)
+		return
+	case condition.GetIfAbsent() && current != 0, condition.GetIfVersion() != 0 && condition.IfVersion != current:
+		require.Equal(m.t, kindFailed, outcome.Kind)
+		return
+	}
+	require.Equal(m.t, []any{kindCommitted, m.index, current}, []any{outcome.Kind, outcome.Version, outcome.PreviousVersion})
+	object := modelObject{version: m.index}
+	if commit.GetStripe() != nil {
+		object.attemptIDs = [][]byte{commit.Stripe.AttemptId}
+	}
+	for _, part := range commit.GetParts() {
+		for offset := uint64(0); offset < part.Size; offset += testStripeSize {
+			object.attemptIDs = append(object.attemptIDs, m.attached[fmt.Sprint(part.PartId, offset)])
+		}
+	}
+	if m.objects[command.Key] = object; deletion != nil {
+		delete(m.objects, command.Key)
+	}
+}
+
+func (m *model) sendCommit(command *protocol.Command, stagedStripes ...*protocol.Stripe) {
+	commit := command.GetCommit()
+	commit.Condition = drawElement(m, "condition", []*protocol.Condition{{IfAbsent: true}, {IfVersion: m.objects[command.Key].version}, nil})
+	if rapid.Bool().Draw(m.rapidT, "isV8") {
+		commit.Write = m.newWriteV8()
+	}
+	m.sendCommand(command, stagedStripes...)
+}
+
+// retryCommand stages the stripe of a sent command again, or resolves its write.
+func (m *model) retryCommand() {
+	command := drawElement(m, "command", m.sent).CloneVT()
+	switch commit, attach := command.GetCommit(), command.GetAttachAttempt(); {
+	case commit != nil && rapid.Bool().Draw(m.rapidT, "shouldResolve"):
+		m.sendCommand(newResolve(command))
+	case commit.GetStripe() != nil:
+		commit.Stripe = m.newStripe(command.Key)
+		m.sendCommand(command, commit.Stripe)
+	case attach != nil:
+		attach.Stripe.AttemptId = m.newAttemptID(command.Key)
+		m.sendCommand(command, attach.Stripe)
+	}
+}
+
+func (m *model) sendPart(upload *modelUpload) {
+	part := &protocol.Part{Number: drawElement(m, "number", []uint32{1, 2}), PartId: m.newUUID()}
+	for range drawElement(m, "stripeCount", []int{0, 2, 1}) {
+		attach := m.newAttach(upload.key, upload.id, part.PartId, part.Size)
+		m.sendCommand(attach, attach.GetAttachAttempt().Stripe)
+		part.Size += testStripeSize
+	}
+	m.sendCommand(newFinishPart(upload.key, upload.id, part))
+	upload.parts = append(upload.parts, part)
+}
+
+func (m *model) sendCompletion(upload *modelUpload) {
+	parts := map[uint32]*protocol.Part{}
+	for range 2 {
+		part := drawElement(m, "part", upload.parts)
+		parts[part.Number] = part
+	}
+	ordered := slices.SortedFunc(maps.Values(parts), func(a, b *protocol.Part) int { return int(a.Number) - int(b.Number) })
+	m.sendCommit(m.newCompletion(upload.key, upload.id, ordered...))
+}
+
+func (m *model) sendReplacement() {
+	records, _, err := m.shard.ScanStripes(m.db, nil, 1000)
+	require.NoError(m.t, err)
+	stripe := drawElement(m, "stripe", records).Stripe
+	fragmentIndex, diskID := drawElement(m, "fragment", []uint32{0, 1}), drawElement(m, "disk", []uint32{1, 2, 4, 5})
+	if index := slices.Index(stripe.DiskIds, diskID); index >= 0 {
+		fragmentIndex = uint32(index)
+	}
+	attemptID := m.newAttemptID("")
+	copy(attemptID[6:14], stripe.AttemptId[6:])
+	replace := &protocol.ReplaceFragments{Expected: stripe, AttemptId: attemptID, FragmentIndexes: []uint32{fragmentIndex}, DiskIds: []uint32{diskID}}
+	m.staged = append(m.staged, fragmentCopy{diskID, protocol.NewFragmentID(protocol.AttemptID(attemptID), int(fragmentIndex))})
+	m.sendCommand(newCommand("", replace))
+}
+
+func (m *model) requireObject(expected modelObject, response *protocol.LookupResponse) []fragmentCopy {
+	require.Equal(m.t, expected.version, response.GetObject().GetVersion())
+	isSameAttempt := func(id []byte, stripe *protocol.Stripe) bool { return bytes.Equal(id, stripe.AttemptId) }
+	require.True(m.t, slices.EqualFunc(expected.attemptIDs, response.GetStripes(), isSameAttempt), "stripes are %v", response.GetStripes())
+	return listCopies(response.GetStripes()...)
+}
+
+func (m *model) extendRead(read *modelRead) {
+	result := m.apply(newExtendRead(read.key, read.object.version))
+	if result.Error != nil {
+		require.Greater(m.t, m.nowUnixMs, read.expiryUnixMs, "a live lease was refused")
+		return
+	}
+	m.reads = append(m.reads, &modelRead{read.key, read.object, m.requireObject(read.object, result.Lookup), m.nowUnixMs + testLeaseMs})
+}
+
+func (m *model) receiveDeletes(copies []fragmentCopy) {
+	for _, c := range copies {
+		require.Equal(m.t, verdictDead, m.getVerdict(c))
+		delete(m.undeleted, c)
+	}
+}
+
+// checkInvariants also takes a read lease on every current version.
+func (m *model) checkInvariants() {
+	for _, c := range m.staged {
+		previous, verdict := m.verdicts[c], m.getVerdict(c)
+		require.GreaterOrEqual(m.t, verdict, previous, "verdicts change from pending to keep to dead only")
+		if m.verdicts[c] = verdict; verdict == verdictKeep {
+			m.undeleted[c] = true
+		}
+	}
+	for _, key := range modelKeys {
+		copies := m.requireObject(m.objects[key], m.lookUpRange(key, 0, wholeObject))
+		if object, exists := m.objects[key]; exists {
+			m.reads = slices.DeleteFunc(m.reads, func(read *modelRead) bool {
+				return read.object.version == object.version && slices.Equal(read.copies, copies)
+			})
+			m.reads = append(m.reads, &modelRead{key, object, copies, m.nowUnixMs + testLeaseMs})
+		}
+	}
+	for _, read := range m.reads {
+		for _, c := range read.copies {
+			require.True(m.t, m.nowUnixMs > read.expiryUnixMs || m.verdicts[c] == verdictKeep, "fragment %s is not retained under a lease", c.fragmentID)
+		}
+	}
+	require.Len(m.t, m.objects, int(m.shard.GetStats().ObjectCount))
+}
+
+func (m *model) listActions() map[string]func() {
+	return map[string]func(){
+		"":           m.checkInvariants,
+		"put":        func() { put := m.newPut(m.drawKey()); m.sendCommit(put, put.GetCommit().Stripe) },
+		"delete":     func() { m.sendCommand(m.newDelete(m.drawKey())) },
+		"redeliver":  func() { m.deliverCommand(drawElement(m, "command", m.sent)) },
+		"retry":      m.retryCommand,
+		"replace":    m.sendReplacement,
+		"part":       func() { m.sendPart(drawElement(m, "upload", m.uploads)) },
+		"complete":   func() { m.sendCompletion(drawElement(m, "upload", m.uploads)) },
+		"extendRead": func() { m.extendRead(drawElement(m, "read", m.reads)) },
+		"collect":    func() { m.receiveDeletes(m.drainDeletes()) },
+		"tick": func() {
+			m.advanceTime(drawElement(m, "duration", []uint64{testRetentionMs, testLeaseMs, 3000, 1000, 10}))
+		},
+		"abortAttempt": func() {
+			attemptID := drawElement(m, "copy", m.staged).fragmentID.AttemptID()
+			m.sendCommand(newAbortAttempt(attemptID[:]))
+		},
+		"createUpload": func() {
+			upload := &modelUpload{key: m.drawKey(), id: m.newUUID()}
+			m.uploads = append(m.uploads, upload)
+			m.sendCommand(newCreateUpload(upload.key, upload.id, rapid.Bool().Draw(m.rapidT, "isMultipart")))
+			m.sendPart(upload)
+		},
+		"abortUpload": func() {
+			upload := drawElement(m, "upload", m.uploads)
+			m.sendCommand(newCommand(upload.key, &protocol.AbortUpload{UploadId: upload.id}))
+		},
+	}
+}
+
+func TestShardAgreesWithModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := &model{
+			replica: newReplica(t), follower: newReplica(t), rapidT: t,
+			objects: map[string]modelObject{}, outcomes: map[string]*protocol.Outcome{}, attached: map[string][]byte{},
+			verdicts: map[fragmentCopy]protocol.Verdict{}, undeleted: map[fragmentCopy]bool{},
+		}
+		m.onApply = func(data []byte, result *protocol.CommandResult) {
+			m.follower.reload()
+			require.True(t, result.EqualVT(m.follower.applyEntries(data)[0]))
+			require.Equal(t, m.shard.GetStats(), m.follower.shard.GetStats())
+		}
+		actions := map[string]func(*rapid.T){}
+		for name, action := range m.listActions() {
+			actions[name] = func(*rapid.T) { action() }
+		}
+		t.Repeat(actions)
+		require.Equal(t, m.dumpRows(), m.follower.dumpRows())
+
+		m.onApply = nil
+		for _, key := range modelKeys {
+			m.deliverCommand(m.newDelete(key))
+		}
+		m.receiveDeletes(m.requireNoLeak())
+		require.Empty(t, m.undeleted, "confirmed fragments that no delete names")
+		m.checkInvariants()
+	})
+}

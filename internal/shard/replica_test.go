@@ -1,0 +1,326 @@
+package shard
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	testBucketID       = 7
+	testLeaseMs        = 5000
+	testStageTimeoutMs = 8000
+	testMultipartMs    = 20_000
+	testRetentionMs    = 40_000
+	testStartUnixMs    = 1_800_000_000_000
+	testYearMs         = 365 * 24 * 3_600_000
+	testStripeSize     = 100
+	pastLeaseMs        = testLeaseMs + 3000
+	pastRetentionMs    = testRetentionMs + 7000
+	kindCommitted      = protocol.OutcomeKind_OUTCOME_KIND_COMMITTED
+	kindAborted        = protocol.OutcomeKind_OUTCOME_KIND_ABORTED
+	kindFailed         = protocol.OutcomeKind_OUTCOME_KIND_PRECONDITION_FAILED
+	kindUnrecorded     = protocol.OutcomeKind_OUTCOME_KIND_UNRECORDED
+	verdictKeep        = protocol.Verdict_VERDICT_KEEP
+	verdictDead        = protocol.Verdict_VERDICT_DEAD
+	verdictPending     = protocol.Verdict_VERDICT_PENDING
+	wholeObject        = ^uint64(0)
+)
+
+var testPrefix = []byte{'g', 0, 0, 0, 0xff}
+
+// testingT is satisfied by *testing.T, *testing.B and *rapid.T.
+type testingT interface {
+	require.TestingT
+	Helper()
+	Cleanup(func())
+}
+
+// replica drives one Shard as its Raft host and its leader would.
+type replica struct {
+	t     testingT
+	db    *pebble.DB
+	shard *Shard
+	index uint64
+	// nowUnixMs is the true time, which clients use; the leader's clock is ahead of it by leaderSkewMs.
+	nowUnixMs    int64
+	leaderSkewMs int64
+	isWriteOnce  bool
+	idCount      uint64
+	// onApply observes each entry with its result.
+	onApply func(data []byte, result *protocol.CommandResult)
+}
+
+type silentLogger struct{ pebble.Logger }
+
+func (silentLogger) Infof(string, ...any) {}
+
+func openDatabase(t testingT, memTableBytes uint64) *pebble.DB {
+	options := &pebble.Options{
+		FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatNewest, DisableWAL: true,
+		MemTableSize: memTableBytes, CacheSize: 4 * int64(memTableBytes), Logger: silentLogger{pebble.DefaultLogger},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	db, err := pebble.Open("", options)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, db.Close()) })
+	return db
+}
+
+// newIdleReplica returns a replica that has applied no tick.
+func newIdleReplica(t testingT) *replica {
+	r := &replica{t: t, db: openDatabase(t, 4<<20), nowUnixMs: testStartUnixMs}
+	r.reload()
+	return r
+}
+
+func newReplica(t testingT) *replica {
+	r := newIdleReplica(t)
+	r.applyTick(0)
+	return r
+}
+
+func (r *replica) reload() {
+	r.shard = New(0, Options{KeyPrefix: testPrefix})
+	require.NoError(r.t, r.shard.Load(r.db))
+}
+
+func (r *replica) applyEntries(entries ...[]byte) []*protocol.CommandResult {
+	batch := r.db.NewIndexedBatch()
+	defer batch.Close()
+	results := make([]*protocol.CommandResult, len(entries))
+	for index, data := range entries {
+		r.index++
+		result, err := r.shard.Apply(batch, r.index, data)
+		require.NoError(r.t, err)
+		results[index] = result.(*protocol.CommandResult)
+	}
+	require.NoError(r.t, batch.Commit(pebble.NoSync))
+	r.shard.Publish()
+	return results
+}
+
+func (r *replica) encodeCommand(command *protocol.Command) []byte {
+	command.LeaderUnixMs, command.IsWriteOnce = r.nowUnixMs+r.leaderSkewMs, r.isWriteOnce
+	data, err := command.MarshalVT()
+	require.NoError(r.t, err)
+	return data
+}
+
+func (r *replica) apply(command *protocol.Command) *protocol.CommandResult {
+	data := r.encodeCommand(command)
+	result := r.applyEntries(data)[0]
+	if r.onApply != nil {
+		r.onApply(data, result)
+	}
+	return result
+}
+
+func (r *replica) requireSuccess(command *protocol.Command) *protocol.CommandResult {
+	r.t.Helper()
+	result := r.apply(command)
+	require.Nil(r.t, result.Error)
+	return result
+}
+
+func (r *replica) requireOutcome(expected protocol.OutcomeKind, command *protocol.Command) *protocol.Outcome {
+	r.t.Helper()
+	outcome := r.requireSuccess(command).Outcome
+	require.Equal(r.t, expected, outcome.Kind)
+	return outcome
+}
+
+func (r *replica) requireRefusal(expected protocol.Code, command *protocol.Command) {
+	r.t.Helper()
+	result := r.apply(command)
+	require.NotNil(r.t, result.Error, "result is %v", result)
+	require.Equal(r.t, expected, result.Error.Code, result.Error.Message)
+}
+
+func (r *replica) newTick(elapsedMs uint64) *protocol.Command {
+	return newCommand("", &protocol.Tick{
+		PreviousIndex: r.shard.GetStats().LastTickIndex, ElapsedMs: elapsedMs, ReadLeaseMs: testLeaseMs,
+		StageTimeoutMs: testStageTimeoutMs, MultipartTimeoutMs: testMultipartMs, WriteIdRetentionMs: testRetentionMs,
+	})
+}
+
+func (r *replica) applyTick(elapsedMs uint64) {
+	r.nowUnixMs += int64(elapsedMs)
+	r.requireSuccess(r.newTick(elapsedMs))
+}
+
+func (r *replica) advanceTime(durationMs uint64) {
+	for durationMs > 0 || r.shard.GetStats().HasMoreWork {
+		elapsedMs := min(durationMs, MaxTickElapsedMs)
+		r.applyTick(elapsedMs)
+		durationMs -= elapsedMs
+	}
+}
+
+// newUUID returns a UUIDv7. IDs come from a counter, so that rapid can replay a failure.
+func (r *replica) newUUID() []byte {
+	id := protocol.NewUUIDv7(time.UnixMilli(r.nowUnixMs))
+	r.idCount++
+	id[6], id[7] = 0x70, 0
+	binary.BigEndian.PutUint64(id[8:], r.idCount)
+	return id[:]
+}
+
+func (r *replica) newWrite() *protocol.Write { return &protocol.Write{Id: r.newUUID()} }
+
+func (r *replica) newWriteV8() *protocol.Write {
+	write := &protocol.Write{Id: r.newUUID(), IssuedUnixMs: r.nowUnixMs}
+	copy(write.Id, "random\x80")
+	return write
+}
+
+func (r *replica) newAttemptID(key string) []byte {
+	id := protocol.NewAttemptID(testBucketID, protocol.HashKey(testBucketID, key), time.UnixMilli(r.nowUnixMs))
+	copy(id[14:], r.newUUID()[6:])
+	return id[:]
+}
+
+// newStripe returns a 2+1 stripe on disks 1, 2 and 3.
+func (r *replica) newStripe(key string) *protocol.Stripe {
+	return &protocol.Stripe{AttemptId: r.newAttemptID(key), Size: testStripeSize, DataFragmentCount: 2, DiskIds: []uint32{1, 2, 3}, Checksums: []uint64{1, 2, 3}}
+}
+
+func (r *replica) newPut(key string) *protocol.Command {
+	return newCommand(key, &protocol.Commit{Write: r.newWrite(), Object: &protocol.Object{Size: testStripeSize, Checksum: []byte("sum")}, Stripe: r.newStripe(key)})
+}
+
+// restagePut returns put with the same write ID and a new attempt.
+func (r *replica) restagePut(put *protocol.Command) *protocol.Command {
+	put = put.CloneVT()
+	put.GetCommit().Stripe = r.newStripe(put.Key)
+	return put
+}
+
+// putObject commits a new stripe and returns it with its version.
+func (r *replica) putObject(key string) (*protocol.Stripe, uint64) {
+	put := r.newPut(key)
+	return put.GetCommit().Stripe, r.requireOutcome(kindCommitted, put).Version
+}
+
+func (r *replica) newDelete(key string) *protocol.Command {
+	return newCommand(key, &protocol.Delete{Write: r.newWrite()})
+}
+
+// newReplace moves fragment 0 of a stripe of key to a disk.
+func (r *replica) newReplace(key string, expected *protocol.Stripe, diskID uint32) *protocol.Command {
+	return newCommand("", &protocol.ReplaceFragments{Expected: expected, AttemptId: r.newAttemptID(key), FragmentIndexes: []uint32{0}, DiskIds: []uint32{diskID}})
+}
+
+func newAbortAttempt(attemptID []byte) *protocol.Command {
+	return newCommand("", &protocol.AbortAttempts{AttemptIds: [][]byte{attemptID}})
+}
+
+func newResolve(put *protocol.Command) *protocol.Command {
+	return newCommand(put.Key, &protocol.ResolveWrite{Write: put.GetCommit().Write})
+}
+
+func newExtendRead(key string, version uint64) *protocol.Command {
+	return newCommand(key, &protocol.ExtendRead{Version: version, Length: wholeObject})
+}
+
+// newCommand wraps an operation message in the oneof field of its type.
+func newCommand(key string, operation interface{ ProtoReflect() protoreflect.Message }) *protocol.Command {
+	command, message := &protocol.Command{BucketId: testBucketID, Key: key}, operation.ProtoReflect()
+	fields := command.ProtoReflect().Descriptor().Oneofs().ByName("operation").Fields()
+	for index := range fields.Len() {
+		if field := fields.Get(index); field.Message() == message.Descriptor() {
+			command.ProtoReflect().Set(field, protoreflect.ValueOfMessage(message))
+		}
+	}
+	return command
+}
+
+// lookUpRange returns nil for an absent key.
+func (r *replica) lookUpRange(key string, offset, length uint64) *protocol.LookupResponse {
+	response, err := r.shard.Lookup(r.db, &protocol.LookupRequest{BucketId: testBucketID, Key: key, Offset: offset, Length: length, IncludeParts: true})
+	if protocol.GetCode(err) != protocol.Code_NOT_FOUND {
+		require.NoError(r.t, err)
+	}
+	return response
+}
+
+func (r *replica) lookUpStripe(key string) *protocol.Stripe {
+	return r.lookUpRange(key, 0, 1).Stripes[0]
+}
+
+// fragmentCopy is one fragment ID on one disk.
+type fragmentCopy struct {
+	diskID     uint32
+	fragmentID protocol.FragmentID
+}
+
+func listCopies(stripes ...*protocol.Stripe) (copies []fragmentCopy) {
+	for _, stripe := range stripes {
+		for fragmentIndex, diskID := range stripe.DiskIds {
+			copies = append(copies, fragmentCopy{diskID, stripe.FragmentID(fragmentIndex)})
+		}
+	}
+	return copies
+}
+
+func (r *replica) getVerdict(c fragmentCopy) protocol.Verdict {
+	verdicts, err := r.shard.GetVerdicts(r.db, c.diskID, []protocol.FragmentID{c.fragmentID})
+	require.NoError(r.t, err)
+	return verdicts[0]
+}
+
+// requireVerdict checks every fragment of the stripes.
+func (r *replica) requireVerdict(expected protocol.Verdict, stripes ...*protocol.Stripe) {
+	r.t.Helper()
+	for _, c := range listCopies(stripes...) {
+		require.Equal(r.t, expected, r.getVerdict(c), "fragment %s on disk %d", c.fragmentID, c.diskID)
+	}
+}
+
+// drainDeletes acknowledges and returns every queued delete.
+func (r *replica) drainDeletes() (copies []fragmentCopy) {
+	for _, diskID := range slices.Sorted(maps.Keys(r.shard.GetStats().DeleteQueues)) {
+		for r.shard.GetStats().DeleteQueues[diskID].FragmentCount > 0 {
+			encoded, sequence, err := r.shard.ReadDeleteQueue(r.db, diskID, 0, 1)
+			require.NoError(r.t, err)
+			require.NotEmpty(r.t, encoded)
+			for id := range slices.Chunk(encoded, protocol.FragmentIDSize) {
+				copies = append(copies, fragmentCopy{diskID, protocol.FragmentID(id)})
+			}
+			r.requireSuccess(newCommand("", &protocol.AcknowledgeDeletes{DiskIds: []uint32{diskID}, Sequences: []uint64{sequence}}))
+		}
+	}
+	return copies
+}
+
+// dumpRows returns the rows of the whole database, except those of some tables.
+func (r *replica) dumpRows(excluded ...table) (rows []string) {
+	source := reader{source: r.db}
+	for key, value := range source.scanRange(rowKey{0}, rowKey{0xff}) {
+		require.Equal(r.t, testPrefix, key[:len(testPrefix)])
+		if tag := table(key[len(testPrefix)]); !slices.Contains(excluded, tag) {
+			rows = append(rows, fmt.Sprintf("%c %x: %x", tag, key[len(testPrefix)+1:], value))
+		}
+	}
+	require.NoError(r.t, source.err)
+	return rows
+}
+
+// requireNoLeak lets every timer expire in a shard without objects, and returns the deletes that it queued.
+func (r *replica) requireNoLeak() []fragmentCopy {
+	r.t.Helper()
+	r.advanceTime(2 * pastRetentionMs)
+	copies := r.drainDeletes()
+	require.Empty(r.t, r.dumpRows(tableState, tableBuckets, tableFencedDisks, tableTombstones))
+	return copies
+}

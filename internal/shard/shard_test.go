@@ -1,0 +1,285 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+func TestWriteIDConflicts(t *testing.T) {
+	r := newReplica(t)
+	put := r.newPut("key")
+	r.requireOutcome(kindCommitted, put)
+	for _, change := range []func(*protocol.Commit){
+		func(commit *protocol.Commit) { commit.Object.Checksum = []byte("other") },
+		func(commit *protocol.Commit) { commit.Object.Size, commit.Stripe.Size = 1, 1 },
+		func(commit *protocol.Commit) { commit.Condition = &protocol.Condition{IfAbsent: true} },
+		func(commit *protocol.Commit) { commit.Condition = &protocol.Condition{IfEtag: "etag"} },
+	} {
+		changed := r.restagePut(put)
+		change(changed.GetCommit())
+		r.requireRefusal(protocol.Code_WRITE_ID_CONFLICT, changed)
+	}
+	r.requireRefusal(protocol.Code_WRITE_ID_CONFLICT, newCommand("key", &protocol.Delete{Write: put.GetCommit().Write}))
+	r.requireOutcome(kindCommitted, newCommand("other key", &protocol.Delete{Write: put.GetCommit().Write}))
+}
+
+func TestETagConditions(t *testing.T) {
+	current := &protocol.Object{Etag: "a"}
+	require.True(t, isConditionMet(&protocol.Condition{IfEtag: "a", IfNotEtag: "b"}, current))
+	require.False(t, isConditionMet(&protocol.Condition{IfEtag: "b"}, current))
+	require.False(t, isConditionMet(&protocol.Condition{IfNotEtag: "a"}, current))
+	require.False(t, isConditionMet(&protocol.Condition{IfEtag: "a"}, nil))
+	require.True(t, isConditionMet(&protocol.Condition{IfNotEtag: "a"}, nil))
+}
+
+func TestRetryWithLaterIssueTimeExtendsUUIDv8Outcome(t *testing.T) {
+	r := newReplica(t)
+	put := r.newPut("key")
+	put.GetCommit().Write = r.newWriteV8()
+	first := r.requireOutcome(kindCommitted, put)
+	r.advanceTime(testRetentionMs / 2)
+	put.GetCommit().Write.IssuedUnixMs = r.nowUnixMs
+	r.requireOutcome(kindCommitted, put)
+	r.advanceTime(testRetentionMs)
+	require.Equal(t, first.Version, r.requireOutcome(kindCommitted, r.restagePut(put)).Version)
+}
+
+func TestProbeNeverCommits(t *testing.T) {
+	r := newReplica(t)
+	for _, expected := range [][2]protocol.OutcomeKind{{kindUnrecorded, kindCommitted}, {kindFailed, kindFailed}} {
+		put := r.newPut("key")
+		put.GetCommit().Condition = &protocol.Condition{IfAbsent: true}
+		probe := put.CloneVT()
+		probe.GetCommit().Stripe = nil
+		r.requireOutcome(expected[0], probe)
+		r.requireOutcome(expected[1], put)
+		r.requireOutcome(expected[1], probe)
+	}
+}
+
+func TestWriteOnceKeyNeverHoldsSecondContent(t *testing.T) {
+	r := newReplica(t)
+	r.isWriteOnce = true
+	r.requireOutcome(kindCommitted, r.newDelete("key"))
+	put := r.newPut("key")
+	r.requireOutcome(kindCommitted, put)
+	r.requireOutcome(kindCommitted, put)
+	r.requireOutcome(kindFailed, r.newPut("key"))
+	r.requireOutcome(kindCommitted, r.newDelete("key"))
+	r.requireNoLeak()
+	r.requireOutcome(kindFailed, r.newPut("key"))
+}
+
+func TestCommandCannotAffectAttemptOfAnotherKey(t *testing.T) {
+	r := newReplica(t)
+	other, put := r.newStripe("other key"), r.newPut("key")
+	r.requireOutcome(kindAborted, newResolve(put))
+	put.GetCommit().Stripe = other
+	r.requireRefusal(protocol.Code_INVALID_ARGUMENT, put)
+	r.requireRefusal(protocol.Code_INVALID_ARGUMENT, newCommand("key", &protocol.AttachAttempt{UploadId: r.createUpload("key", false), PartId: r.newUUID(), Stripe: other}))
+	r.requireVerdict(verdictPending, other)
+
+	accepted, _ := r.putObject("key")
+	put.GetCommit().Stripe = accepted
+	r.requireOutcome(kindAborted, put)
+	put.GetCommit().Write = r.newWrite()
+	r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, put)
+	r.requireVerdict(verdictKeep, accepted)
+}
+
+func TestSealOrdersGenerationsAndAbortsUploads(t *testing.T) {
+	r := newReplica(t)
+	newSeal := func(generation uint64) *protocol.Command {
+		return newCommand("", &protocol.SealBucket{Generation: generation})
+	}
+	unseal, put := newCommand("", &protocol.UnsealBucket{Generation: 1}), r.newPut("key")
+	_, stripes := r.uploadPart("key", r.createUpload("key", true), 1, 1)
+	r.requireOutcome(kindCommitted, put)
+	r.requireRefusal(protocol.Code_BUCKET_NOT_EMPTY, newSeal(1))
+	r.requireOutcome(kindCommitted, r.newDelete("key"))
+	r.requireSuccess(newSeal(1))
+	r.requireSuccess(unseal)
+	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, newSeal(1))
+	r.advanceTime(testStageTimeoutMs + 2000)
+	r.requireVerdict(verdictKeep, stripes...)
+
+	r.requireSuccess(newSeal(2))
+	r.requireSuccess(newSeal(2))
+	r.requireSuccess(unseal)
+	r.reload()
+	for _, command := range []*protocol.Command{r.newPut("key"), r.newDelete("key"), newCreateUpload("key", r.newUUID(), true)} {
+		r.requireRefusal(protocol.Code_STALE_MAP, command)
+	}
+	r.requireOutcome(kindCommitted, put)
+	_, err := r.shard.Lookup(r.db, &protocol.LookupRequest{BucketId: testBucketID, Key: "key"})
+	require.Equal(t, protocol.Code_STALE_MAP, protocol.GetCode(err))
+	r.advanceTime(testStageTimeoutMs + 2000)
+	r.requireVerdict(verdictDead, stripes...)
+}
+
+func TestFencedDiskAcceptsNoNewFragment(t *testing.T) {
+	r := newReplica(t)
+	stripe, _ := r.putObject("key")
+	r.requireSuccess(newCommand("", &protocol.FenceDisks{DrainingDiskIds: []uint32{1, 4}}))
+	r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, r.newPut("key"))
+	r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, r.newReplace("key", stripe, 4))
+	r.requireSuccess(r.newReplace("key", stripe, 5))
+	records, _, err := r.shard.ScanStripes(r.db, nil, 10)
+	require.NoError(t, err)
+	require.Equal(t, []uint32{1}, records[0].RetiredDiskIDs)
+	r.advanceTime(pastLeaseMs)
+	require.Len(t, r.shard.GetStats().DeleteQueues, 1)
+	r.requireSuccess(newCommand("", &protocol.FenceDisks{RemovedDiskIds: []uint32{1}}))
+	require.Empty(t, r.shard.GetStats().DeleteQueues)
+}
+
+func TestDelayedSetTagsDoesNotUndoLaterChange(t *testing.T) {
+	r := newReplica(t)
+	_, version := r.putObject("key")
+	first := newCommand("key", &protocol.SetTags{Version: version, Tags: []byte("first")})
+	r.requireSuccess(first)
+	r.requireSuccess(first)
+	r.requireSuccess(newCommand("key", &protocol.SetTags{Version: version, Tags: []byte("second"), TagsRevision: 1}))
+	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, first)
+	require.Equal(t, "second", string(r.lookUpRange("key", 0, 0).Object.Tags))
+}
+
+func TestDuplicateOrOversizedTickDoesNotAdvanceShardTime(t *testing.T) {
+	r := newReplica(t)
+	tick := r.newTick(testYearMs)
+	r.requireSuccess(tick)
+	r.requireSuccess(tick)
+	require.EqualValues(t, MaxTickElapsedMs, r.shard.GetStats().ShardTimeMs)
+}
+
+func TestFutureIDsAreRefused(t *testing.T) {
+	r := newReplica(t)
+	put := r.newPut("key")
+	r.nowUnixMs += testYearMs
+	commands := []*protocol.Command{r.newDelete("key"), r.restagePut(put), newCreateUpload("key", r.newUUID(), false)}
+	r.nowUnixMs -= testYearMs
+	for _, command := range commands {
+		r.requireRefusal(protocol.Code_INVALID_ARGUMENT, command)
+	}
+}
+
+func TestShardRecoversFromWrongLeaderClock(t *testing.T) {
+	for _, skewMs := range []int64{10 * testYearMs, -10 * testYearMs, -testStartUnixMs} {
+		for _, correctMs := range []uint64{0, 1000, 3 * testRetentionMs} {
+			r := newIdleReplica(t)
+			r.requireOutcome(kindCommitted, r.newDelete("key"))
+			r.advanceTime(correctMs)
+			r.leaderSkewMs = skewMs
+			for range 3 * testRetentionMs / 5000 {
+				r.advanceTime(5000)
+				r.apply(r.newDelete("key"))
+			}
+			r.leaderSkewMs = 0
+			r.applyTick(1000)
+			put := r.newPut("key")
+			first := r.requireOutcome(kindCommitted, put)
+			r.advanceTime(testRetentionMs / 2)
+			require.Equal(t, first.Version, r.requireOutcome(kindCommitted, put).Version)
+			r.requireOutcome(kindCommitted, r.newDelete("key"))
+			r.requireNoLeak()
+		}
+	}
+}
+
+func TestShardRecoversFromWrongClockOnLeaderAndClient(t *testing.T) {
+	r := newIdleReplica(t)
+	r.nowUnixMs += testYearMs
+	r.applyTick(0)
+	r.putObject("key")
+	r.advanceTime(testRetentionMs - 1000)
+	r.nowUnixMs -= testYearMs
+	r.advanceTime(2 * testRetentionMs)
+	r.putObject("key")
+}
+
+func TestClockJumpDoesNotExpireOutcomes(t *testing.T) {
+	r := newReplica(t)
+	put := r.newPut("key")
+	r.requireOutcome(kindCommitted, put)
+	r.leaderSkewMs = testYearMs
+	r.advanceTime(testRetentionMs / 2)
+	r.requireOutcome(kindCommitted, newResolve(put))
+	r.putObject("key")
+}
+
+func TestObjectIteratorListsPrefixInByteOrder(t *testing.T) {
+	r := newReplica(t)
+	for _, key := range []string{"b/2", "a", "b/1", "b/1", "b/1\x00", "b/3", "b0"} {
+		r.putObject(key)
+	}
+	r.requireOutcome(kindCommitted, r.newDelete("b/2"))
+	iterator, err := r.shard.NewObjectIterator(r.db, testBucketID, "b/")
+	require.NoError(t, err)
+	var keys []string
+	for isValid := iterator.SeekGE(nil); isValid; isValid = iterator.Next() {
+		keys = append(keys, string(iterator.Key()))
+		require.EqualValues(t, testStripeSize, iterator.Object().Size)
+	}
+	require.False(t, iterator.SeekGE([]byte("b/4")))
+	require.NoError(t, iterator.Close())
+	require.Equal(t, []string{"b/1", "b/1\x00", "b/3"}, keys)
+}
+
+func TestPublishReportsChangedKeys(t *testing.T) {
+	r := newReplica(t)
+	var changes []ChangedKey
+	r.shard.onKeysChanged = func(keys []ChangedKey) { changes = append(changes, keys...) }
+	_, version := r.putObject("key")
+	r.applyTick(0)
+	require.Equal(t, []ChangedKey{{BucketID: testBucketID, Key: "key", Version: version}}, changes)
+}
+
+func TestRemovedReplicaAnswersPending(t *testing.T) {
+	r := newReplica(t)
+	stripe, _ := r.putObject("key")
+	r.advanceTime(pastRetentionMs)
+	require.NoError(t, r.db.DeleteRange(testPrefix, rowKey(testPrefix).computeEnd(), pebble.NoSync))
+	r.requireVerdict(verdictPending, stripe)
+}
+
+func TestUnknownFormatVersionIsRefused(t *testing.T) {
+	r := newReplica(t)
+	r.shard.state.FormatVersion++
+	r.applyTick(0)
+	require.ErrorContains(t, r.shard.Load(r.db), "format version is 2, expected 1")
+}
+
+// FuzzApply applies an arbitrary entry to a shard with an object and an open upload.
+func FuzzApply(f *testing.F) {
+	populate := func(r *replica) []*protocol.Command {
+		stripe, version := r.putObject("key")
+		uploadID := r.createUpload("key", true)
+		part, _ := r.uploadPart("key", uploadID, 1, 2)
+		return []*protocol.Command{
+			r.newPut("key"), r.newDelete("key"), newResolve(r.newPut("key")), r.newReplace("key", stripe, 4), r.newTick(1000),
+			newExtendRead("key", version), r.newAttach("key", uploadID, r.newUUID(), 0), newFinishPart("key", uploadID, part),
+			r.newCompletion("key", uploadID, part), newCreateUpload("key", r.newUUID(), false), newAbortAttempt(stripe.AttemptId),
+			newCommand("key", &protocol.Commit{}), newCommand("key", &protocol.CreateUpload{}), newCommand("", &protocol.ReplaceFragments{}),
+		}
+	}
+	r := newReplica(f)
+	for _, command := range populate(r) {
+		f.Add(r.encodeCommand(command))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := newReplica(t)
+		populate(r)
+		r.applyEntries(data, data)
+		r.advanceTime(testMultipartMs + 2000)
+		objects, _, err := r.shard.ScanObjects(r.db, nil, 100)
+		require.NoError(t, err)
+		require.Len(t, objects, int(r.shard.GetStats().ObjectCount))
+		for _, object := range objects {
+			r.requireVerdict(verdictKeep, object.Stripes...)
+		}
+	})
+}
