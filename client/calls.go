@@ -1,0 +1,151 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// target is a key in one incarnation of a bucket.
+type target struct {
+	bucket, key string
+	bucketID    uint32
+}
+
+func (t target) wrapError(operation string, err error) error {
+	return wrapError(operation, t.bucket, t.key, err)
+}
+
+func (c *Client) newAttemptID(t target) protocol.AttemptID {
+	return protocol.NewAttemptID(t.bucketID, protocol.HashKey(t.bucketID, t.key), c.wallClock())
+}
+
+// refreshView returns a map that reflects every change made before the call.
+func (c *Client) refreshView(ctx context.Context) (*clustermap.View, error) {
+	if c.isClosed.Load() {
+		return nil, ErrClosed
+	}
+	ctx, cancel := c.limitStep(ctx)
+	defer cancel()
+	view, err := c.router.Refresh(ctx)
+	return view, convertError(ctx, err, ErrUnavailable)
+}
+
+// waitForView returns the cached map, which does not need the control group.
+func (c *Client) waitForView(ctx context.Context) (*clustermap.View, error) {
+	if c.isClosed.Load() {
+		return nil, ErrClosed
+	}
+	if view := c.router.View(); view != nil {
+		return view, nil
+	}
+	ctx, cancel := c.limitStep(ctx)
+	defer cancel()
+	view, err := c.router.WaitForView(ctx, 1)
+	return view, convertError(ctx, err, ErrUnavailable)
+}
+
+// resolveBucket returns a bucket's ID. It refreshes the map if the name is unknown or has the ID staleID.
+func (c *Client) resolveBucket(ctx context.Context, name string, staleID uint32) (uint32, error) {
+	view, err := c.waitForView(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if bucket := view.BucketByName(name); bucket != nil && bucket.Id != staleID {
+		return bucket.Id, nil
+	}
+	if view, err = c.refreshView(ctx); err != nil {
+		return 0, err
+	}
+	bucket, err := findBucket(view, name)
+	return bucket.GetId(), err
+}
+
+func findBucket(view *clustermap.View, name string) (*protocol.Bucket, error) {
+	if bucket := view.BucketByName(name); bucket != nil {
+		return bucket, nil
+	}
+	return nil, fmt.Errorf("%w: it does not exist, or the access key has no grant on it", ErrBucketNotFound)
+}
+
+func (c *Client) resolveTarget(ctx context.Context, bucket, key string) (target, error) {
+	if err := protocol.ValidateKey(key); err != nil {
+		return target{}, convertInvalid(err)
+	}
+	bucketID, err := c.resolveBucket(ctx, bucket, 0)
+	return target{bucket, key, bucketID}, err
+}
+
+// useBucket calls use with the bucket's ID, and again if the bucket was deleted and created anew.
+func (c *Client) useBucket(ctx context.Context, name string, use func(bucketID uint32) error) error {
+	var useErr error
+	for staleID := uint32(0); ; {
+		bucketID, err := c.resolveBucket(ctx, name, staleID)
+		if err != nil {
+			return err
+		}
+		if bucketID == staleID {
+			return useErr
+		}
+		if useErr = use(bucketID); !errors.Is(useErr, ErrBucketNotFound) {
+			return useErr
+		}
+		staleID = bucketID
+	}
+}
+
+// useKey is useBucket for one key. It returns an *Error.
+func (c *Client) useKey(ctx context.Context, operation, bucket, key string, use func(target) error) error {
+	err := convertInvalid(protocol.ValidateKey(key))
+	if err == nil {
+		err = c.useBucket(ctx, bucket, func(bucketID uint32) error { return use(target{bucket, key, bucketID}) })
+	}
+	return wrapError(operation, bucket, key, err)
+}
+
+// callGroup sends request to a Raft group's leader. See convertError for undecided.
+func (c *Client) callGroup(ctx context.Context, groupID uint32, request rpc.Request, undecided error) error {
+	if c.isClosed.Load() {
+		return ErrClosed
+	}
+	if err := ctx.Err(); err != nil {
+		return convertError(ctx, err, ErrUnavailable)
+	}
+	ctx, cancel := c.limitStep(ctx)
+	defer cancel()
+	return convertError(ctx, c.router.CallGroup(ctx, groupID, request), undecided)
+}
+
+func (c *Client) getShardID(t target) uint32 {
+	return protocol.ComputeShardID(t.bucketID, t.key, c.getSettings().ShardCount)
+}
+
+// queryShard sends a read-only request to the leader of the key's shard.
+func (c *Client) queryShard(ctx context.Context, t target, method protocol.Method, request, response rpc.Message) error {
+	return c.callGroup(ctx, c.getShardID(t), rpc.Request{Method: method, Message: request, Response: response}, ErrUnavailable)
+}
+
+// proposeCommand appends command to the log of the key's shard. See convertError for undecided.
+func (c *Client) proposeCommand(ctx context.Context, t target, command *protocol.Command, undecided error) (*protocol.CommandResult, error) {
+	command.BucketId, command.Key = t.bucketID, t.key
+	request, result := &protocol.ProposeRequest{ShardId: c.getShardID(t), Command: command}, &protocol.CommandResult{}
+	return result, c.callGroup(ctx, request.ShardId, rpc.Request{Method: protocol.Method_PROPOSE, Message: request, Response: result}, undecided)
+}
+
+// sleepBeforeRetry waits for a jittered delay that doubles with retryIndex, and reports whether ctx is still active.
+func sleepBeforeRetry(ctx context.Context, retryIndex int) bool {
+	const minDelay, maxDoublingCount = 10 * time.Millisecond, 6
+	delay := minDelay << min(retryIndex, maxDoublingCount)
+	select {
+	case <-time.After(delay/2 + rand.N(delay/2)):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,109 @@
+// Package client reads and writes objects in a cpstore cluster.
+//
+// A write is fully visible or not visible at all. The client erasure-codes the
+// data, stages the fragments on storage servers, and then commits the object
+// with one conditional entry in a replicated log. A read returns the verified
+// bytes of one version, or an error.
+//
+// A context's deadline bounds a whole call. Without one, Config.Timeout bounds
+// each step, such as one lookup or one stripe, so a long stream is not cut off.
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/routing"
+	"github.com/curlew-genomics/cpstore/internal/stripeio"
+)
+
+// Limits of the store.
+const (
+	MaxKeyBytes    = protocol.MaxKeyBytes
+	MaxObjectBytes = protocol.MaxObjectBytes
+	MaxPartCount   = protocol.MaxPartCount
+	MaxPageSize    = protocol.MaxListEntries
+)
+
+// Defaults of Config.Timeout and WithMemoryLimit.
+const (
+	DefaultTimeout     = stripeio.DefaultTimeout
+	DefaultMemoryLimit = 256 << 20
+)
+
+// Config says how to reach a cluster and authenticate to it.
+type Config = config.Client
+
+// LoadConfig reads a client configuration file.
+func LoadConfig(path string) (Config, error) { return config.LoadClient(path) }
+
+// Client is a connection to one cluster. It is safe for concurrent use.
+type Client struct {
+	router    *routing.Router
+	transfer  *stripeio.Transfer
+	timeout   time.Duration
+	wallClock func() time.Time
+	logger    *slog.Logger
+	memory    memoryBudget
+	leases    leaseKeeper
+	isClosed  atomic.Bool
+}
+
+// Option adjusts a Client.
+type Option func(*Client)
+
+// WithMemoryLimit bounds the memory that all transfers together use for
+// pipelining and read-ahead. Each transfer may use a few MiB besides, so none waits for another.
+func WithMemoryLimit(limitBytes int64) Option {
+	return func(c *Client) { c.memory.availableBytes.Store(limitBytes) }
+}
+
+// WithLogger sets the destination of diagnostic messages, which are otherwise discarded.
+func WithLogger(logger *slog.Logger) Option {
+	return func(c *Client) { c.logger = cmp.Or(logger, c.logger) }
+}
+
+// New returns a client. It connects on first use.
+func New(config Config, options ...Option) (*Client, error) {
+	c := &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), wallClock: config.WallClock, logger: slog.New(slog.DiscardHandler)}
+	if c.wallClock == nil {
+		c.wallClock = time.Now
+	}
+	c.memory.availableBytes.Store(DefaultMemoryLimit)
+	for _, option := range options {
+		option(c)
+	}
+	var err error
+	if c.router, err = config.NewRouter(c.logger); err != nil {
+		return nil, &Error{Operation: "create client", Err: fmt.Errorf("%w: %w", ErrInvalidArgument, err)}
+	}
+	c.transfer = stripeio.New(c.router)
+	c.transfer.Timeout = c.timeout
+	return c, nil
+}
+
+// Close closes the client's readers and connections. Calls in progress fail.
+func (c *Client) Close() error {
+	if !c.isClosed.Swap(true) {
+		c.leases.close()
+		c.router.Close()
+	}
+	return nil
+}
+
+// limitStep bounds one step by Config.Timeout, unless ctx has a deadline.
+func (c *Client) limitStep(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, c.timeout)
+}
+
+// getSettings requires that a bucket has been resolved, which implies a map.
+func (c *Client) getSettings() *protocol.Settings { return c.router.View().Settings() }

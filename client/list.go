@@ -1,0 +1,162 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// ListOptions are the options of List and ListPage.
+type ListOptions struct {
+	Prefix string
+	// Delimiter, if set, groups the keys that contain it after Prefix into one entry per common prefix.
+	Delimiter string
+	// StartAfter is an exclusive lower bound on the entries, so the last entry's Key continues a listing.
+	StartAfter string
+	// Limit is the number of entries per page. 0, or more than MaxPageSize, selects MaxPageSize.
+	Limit int
+}
+
+// ListEntry is an object or, with IsPrefix, a common prefix, of which only Bucket and Key are set.
+type ListEntry struct {
+	ObjectInfo
+	IsPrefix bool
+}
+
+// Page is one page of a listing, in byte order.
+type Page struct {
+	Entries     []ListEntry
+	IsTruncated bool
+}
+
+// List iterates over a bucket in byte order. It shows every write that was
+// acknowledged before it began, but is not a snapshot across keys. An error ends the iteration.
+func (c *Client) List(ctx context.Context, bucket string, options ListOptions) iter.Seq2[ListEntry, error] {
+	return func(yield func(ListEntry, error) bool) {
+		for options := options; ; {
+			page, err := c.ListPage(ctx, bucket, options)
+			if err != nil {
+				yield(ListEntry{}, err)
+				return
+			}
+			for _, entry := range page.Entries {
+				if !yield(entry, nil) {
+					return
+				}
+				options.StartAfter = entry.Key
+			}
+			if !page.IsTruncated {
+				return
+			}
+		}
+	}
+}
+
+// ListPage returns one page of List. An unreachable shard is an error, never a shorter page.
+func (c *Client) ListPage(ctx context.Context, bucket string, options ListOptions) (page Page, err error) {
+	err = c.useBucket(ctx, bucket, func(bucketID uint32) error {
+		if max(len(options.Prefix), len(options.Delimiter), len(options.StartAfter)) > MaxKeyBytes {
+			return fmt.Errorf("%w: prefix, delimiter and start key have %d, %d and %d bytes, the limit is %d each",
+				ErrInvalidArgument, len(options.Prefix), len(options.Delimiter), len(options.StartAfter), MaxKeyBytes)
+		}
+		limit, start := getPageSize(options.Limit), computeListStart(options)
+		compareEntries := func(a, b *protocol.ListEntry) int { return cmp.Compare(a.Key, b.Key) }
+		entries, isTruncated, err := mergeShardPages(ctx, c, bucketID, limit, compareEntries, func(ctx context.Context, address string, shardIDs []uint32) (shardPage[*protocol.ListEntry], error) {
+			request := &protocol.ListObjectsRequest{
+				ShardIds: shardIDs, BucketId: bucketID, Prefix: options.Prefix, Start: start, Delimiter: options.Delimiter, Limit: uint32(limit),
+			}
+			response := &protocol.ListObjectsResponse{}
+			_, err := c.router.Pool().Call(ctx, address, rpc.Request{Method: protocol.Method_LIST_OBJECTS, Message: request, Response: response})
+			return shardPage[*protocol.ListEntry]{response.Entries, response.IsTruncated, response.Redirects}, err
+		})
+		if err != nil {
+			return err
+		}
+		page = Page{Entries: make([]ListEntry, len(entries)), IsTruncated: isTruncated}
+		for index, entry := range entries {
+			if entry.Object == nil {
+				page.Entries[index] = ListEntry{ObjectInfo: ObjectInfo{Bucket: bucket, Key: entry.Key}, IsPrefix: true}
+			} else if page.Entries[index].ObjectInfo, err = newObjectInfo(bucket, entry.Key, entry.Object); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return page, wrapError("list", bucket, options.Prefix, err)
+}
+
+// computeListStart returns the inclusive lower bound on keys that options.StartAfter implies.
+func computeListStart(options ListOptions) []byte {
+	if options.StartAfter == "" {
+		return nil
+	}
+	if rest, hasPrefix := strings.CutPrefix(options.StartAfter, options.Prefix); hasPrefix && options.Delimiter != "" {
+		if component, _, isGrouped := strings.Cut(rest, options.Delimiter); isGrouped {
+			// UTF-8 never contains 0xff, so this follows every key with the common prefix.
+			return []byte(options.Prefix + component + options.Delimiter + "\xff")
+		}
+	}
+	return []byte(options.StartAfter + "\x00")
+}
+
+func getPageSize(limit int) int {
+	if limit <= 0 {
+		return MaxPageSize
+	}
+	return min(limit, MaxPageSize)
+}
+
+// shardPage is one leader's sorted answer for the shards that it did not redirect.
+type shardPage[Entry any] struct {
+	entries     []Entry
+	isTruncated bool
+	redirects   []*protocol.Redirect
+}
+
+// mergeShardPages fetches a page from the leaders of all shards, and returns the first limit distinct entries.
+func mergeShardPages[Entry any](ctx context.Context, c *Client, bucketID uint32, limit int, compare func(a, b Entry) int,
+	fetchPage func(ctx context.Context, address string, shardIDs []uint32) (shardPage[Entry], error),
+) (entries []Entry, isTruncated bool, err error) {
+	ctx, cancel := c.limitStep(ctx)
+	defer cancel()
+	allShardIDs := make([]uint32, c.getSettings().ShardCount)
+	for index := range allShardIDs {
+		allShardIDs[index] = uint32(index)
+	}
+	var mutex sync.Mutex
+	// Entries above the last one of a truncated page may have unseen predecessors.
+	var bounds []Entry
+	err = c.router.CallShards(ctx, allShardIDs, func(ctx context.Context, address string, shardIDs []uint32) ([]*protocol.Redirect, error) {
+		if c.router.View().Bucket(bucketID).GetIsDeleted() {
+			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "it was deleted")
+		}
+		page, err := fetchPage(ctx, address, shardIDs)
+		if err != nil {
+			return nil, err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		entries = append(entries, page.entries...)
+		if page.isTruncated && len(page.entries) > 0 {
+			bounds = append(bounds, page.entries[len(page.entries)-1])
+		}
+		return page.redirects, nil
+	})
+	if err != nil {
+		return nil, false, convertError(ctx, err, ErrUnavailable)
+	}
+	slices.SortFunc(entries, compare)
+	entries = slices.CompactFunc(entries, func(a, b Entry) bool { return compare(a, b) == 0 })
+	if len(bounds) > 0 {
+		lastIndex, _ := slices.BinarySearchFunc(entries, slices.MinFunc(bounds, compare), compare)
+		limit = min(limit, lastIndex+1)
+	}
+	return entries[:min(limit, len(entries))], len(bounds) > 0 || len(entries) > limit, nil
+}

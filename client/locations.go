@@ -1,0 +1,191 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/buffer"
+	"github.com/curlew-genomics/cpstore/internal/erasure"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	// maxWindowCount bounds the lookup replies that one reader keeps.
+	maxWindowCount = 64
+	// maxReadRetryDuration is how long a read retries a stripe, which outlasts a quick restart of a server.
+	maxReadRetryDuration = 5 * time.Second
+)
+
+// locations holds the read lease of one version, and the descriptors of its stripes.
+type locations struct {
+	client  *Client
+	target  target
+	version uint64
+	size    int64
+
+	mutex sync.Mutex
+	// windows is ordered from newest to oldest.
+	windows []window
+	// leaseStart is when the latest request that granted a lease was sent.
+	leaseStart time.Time
+	// lastOffset is the offset last located. A renewal fetches the stripes from there.
+	lastOffset int64
+	isRenewing bool
+	// isSuperseded is set once a lookup has shown that the version is not current.
+	isSuperseded bool
+	isExpired    bool
+}
+
+// window holds consecutive stripes, whose fragments stay in place for one lease from requestedAt.
+type window struct {
+	stripes     []*protocol.Stripe
+	requestedAt time.Time
+}
+
+func (w window) findStripe(offset int64) *protocol.Stripe {
+	index, isFound := slices.BinarySearchFunc(w.stripes, uint64(offset), func(stripe *protocol.Stripe, offset uint64) int {
+		switch {
+		case offset < stripe.Offset:
+			return 1
+		case offset >= stripe.Offset+uint64(stripe.Size):
+			return -1
+		}
+		return 0
+	})
+	if !isFound {
+		return nil
+	}
+	return w.stripes[index]
+}
+
+func (l *locations) addWindow(added window) error {
+	for _, stripe := range added.stripes {
+		if err := stripe.Validate(); err != nil {
+			return fmt.Errorf("%w: invalid descriptor: %s", ErrUnreadable, err.Error())
+		}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.windows = slices.Insert(l.windows[:min(len(l.windows), maxWindowCount-1)], 0, added)
+	if added.requestedAt.After(l.leaseStart) {
+		l.leaseStart = added.requestedAt
+	}
+	return nil
+}
+
+// locateStripe returns the stripe that holds offset. If its lease has run out, it renews first.
+func (l *locations) locateStripe(ctx context.Context, offset int64) (*protocol.Stripe, error) {
+	lease := l.client.getSettings().ReadLease()
+	l.mutex.Lock()
+	l.lastOffset = offset
+	for _, window := range l.windows {
+		if stripe := window.findStripe(offset); stripe != nil && time.Since(window.requestedAt) < lease {
+			l.mutex.Unlock()
+			return stripe, nil
+		}
+	}
+	l.mutex.Unlock()
+	return l.fetchStripe(ctx, offset)
+}
+
+// fetchStripe renews the lease, and returns the present descriptor of the stripe that holds offset.
+func (l *locations) fetchStripe(ctx context.Context, offset int64) (*protocol.Stripe, error) {
+	requestedAt := time.Now()
+	response, err := l.lookUpVersion(ctx, uint64(offset), uint64(l.size-offset))
+	if err != nil {
+		return nil, err
+	}
+	fetched := window{response.GetStripes(), requestedAt}
+	if err := l.addWindow(fetched); err != nil {
+		return nil, err
+	}
+	if stripe := fetched.findStripe(offset); stripe != nil {
+		return stripe, nil
+	}
+	return nil, fmt.Errorf("%w: version %d has no stripe at offset %d", ErrUnreadable, l.version, offset)
+}
+
+// lookUpVersion uses a lookup, which writes nothing, while the version is current, and ExtendRead afterwards.
+func (l *locations) lookUpVersion(ctx context.Context, offset, length uint64) (*protocol.LookupResponse, error) {
+	l.mutex.Lock()
+	isSuperseded := l.isSuperseded
+	l.mutex.Unlock()
+	if !isSuperseded {
+		response, err := l.client.lookUpKey(ctx, l.target, &protocol.LookupRequest{Offset: offset, Length: length})
+		isGone := errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalidRange) || errors.Is(err, ErrBucketNotFound)
+		if !isGone && (err != nil || response.Object.GetVersion() == l.version) {
+			return response, err
+		}
+	}
+	operation := &protocol.Command_ExtendRead{ExtendRead: &protocol.ExtendRead{Version: l.version, Offset: offset, Length: length}}
+	result, err := l.client.proposeCommand(ctx, l.target, &protocol.Command{Operation: operation}, ErrUnavailable)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isSuperseded, l.isExpired = true, errors.Is(err, ErrReadLeaseExpired)
+	return result.Lookup, err
+}
+
+// claimRenewal reports whether the caller must call renewLease, because the lease has reached minAge.
+func (l *locations) claimRenewal(minAge time.Duration) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isRenewing || l.isExpired || time.Since(l.leaseStart) <= minAge {
+		return false
+	}
+	l.isRenewing = true
+	return true
+}
+
+// renewLease leaves a failure to the next sweep, or to the next read once the lease has run out.
+func (l *locations) renewLease(ctx context.Context) {
+	l.mutex.Lock()
+	offset := l.lastOffset
+	l.mutex.Unlock()
+	if _, err := l.fetchStripe(ctx, offset); err != nil && ctx.Err() == nil {
+		l.client.logger.Warn("read lease renewal failed", "bucket", l.target.bucket, "key", l.target.key, "version", l.version, "error", err)
+	}
+	l.mutex.Lock()
+	l.isRenewing = false
+	l.mutex.Unlock()
+}
+
+// plannedRead is one extent of one stripe.
+type plannedRead struct {
+	stripe *protocol.Stripe
+	extent erasure.Extent
+	// offset is that of the extent's first byte in the object.
+	offset int64
+}
+
+// planRead returns the first read of the non-empty range [offset, end) of the object.
+func (l *locations) planRead(ctx context.Context, offset, end int64) (plannedRead, error) {
+	stripe, err := l.locateStripe(ctx, offset)
+	if err != nil {
+		return plannedRead{}, err
+	}
+	stripeOffset := int64(stripe.Offset)
+	extent := erasure.PlanExtent(stripe, int(offset-stripeOffset), int(min(end-stripeOffset, int64(stripe.Size))), baseTransferBytes)
+	return plannedRead{stripe, extent, offset}, nil
+}
+
+// executeRead returns the verified bytes of read, in buffers that the caller releases.
+// After a failure it fetches the descriptor again, since repair may have moved the fragments.
+func (l *locations) executeRead(ctx context.Context, read plannedRead) ([]*buffer.Buffer, error) {
+	startedAt := time.Now()
+	for retryIndex := 0; ; retryIndex++ {
+		pieces, err := l.client.transfer.ReadExtent(ctx, read.stripe, read.extent)
+		if err = convertError(ctx, err, ErrUnavailable); !errors.Is(err, ErrUnreadable) && !errors.Is(err, ErrUnavailable) {
+			return pieces, err
+		}
+		if retryIndex > 0 && time.Since(startedAt) >= maxReadRetryDuration || !sleepBeforeRetry(ctx, retryIndex) {
+			return nil, err
+		}
+		if read.stripe, err = l.fetchStripe(ctx, read.offset); err != nil {
+			return nil, err
+		}
+	}
+}

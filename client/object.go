@@ -1,0 +1,131 @@
+package client
+
+import (
+	"encoding/hex"
+	"fmt"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Checksum is an XXH3-128 hash, big-endian. It detects corruption, not deliberate collisions.
+type Checksum [16]byte
+
+func (c Checksum) String() string { return hex.EncodeToString(c[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (c Checksum) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, c[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (c *Checksum) UnmarshalText(text []byte) error {
+	decoded, err := hex.AppendDecode(nil, text)
+	if err != nil || len(decoded) != len(c) {
+		return fmt.Errorf("checksum is %.80q, expected %d hexadecimal digits", text, 2*len(c))
+	}
+	copy(c[:], decoded)
+	return nil
+}
+
+// ObjectInfo describes one version of an object.
+type ObjectInfo struct {
+	Bucket, Key string
+	// Version grows with each write of the key and never repeats, even after a delete.
+	Version uint64
+	Size    int64
+	// Checksum is that of the content or, if PartCount is positive, of the parts' concatenated checksums.
+	Checksum Checksum
+	// ETag is unquoted.
+	ETag       string
+	ModifiedAt time.Time
+	WriteID    WriteID
+	// PartCount is 0 unless CompleteUpload wrote the object.
+	PartCount int
+	// The three maps are nil in listings. SystemMetadata holds HTTP headers and S3 checksums.
+	UserMetadata, SystemMetadata, Tags map[string]string
+	// Parts is set by the option IncludeParts.
+	Parts []PartInfo
+}
+
+// PartInfo describes one part of a multipart upload.
+type PartInfo struct {
+	Number int
+	// ID distinguishes uploads of one part number.
+	ID             [16]byte
+	Size           int64
+	Checksum       Checksum
+	ETag           string
+	SystemMetadata map[string]string
+	ModifiedAt     time.Time
+}
+
+func newObjectInfo(bucket, key string, object *protocol.Object) (ObjectInfo, error) {
+	if object == nil {
+		return ObjectInfo{}, fmt.Errorf("%w: the reply describes no object", ErrUnavailable)
+	}
+	info := ObjectInfo{
+		Bucket:     bucket,
+		Key:        key,
+		Version:    object.Version,
+		Size:       int64(object.Size),
+		ETag:       object.ComputeETag(),
+		ModifiedAt: convertTime(object.ModifiedUnixMs),
+		PartCount:  int(object.PartCount),
+	}
+	copy(info.Checksum[:], object.Checksum)
+	copy(info.WriteID[:], object.WriteId)
+	var err error
+	info.UserMetadata, info.SystemMetadata, info.Tags, err = decodeMetadata(object.Attributes, object.Tags)
+	return info, err
+}
+
+func newPartInfos(parts []*protocol.Part) ([]PartInfo, error) {
+	var infos []PartInfo
+	for _, part := range parts {
+		info := PartInfo{Number: int(part.Number), Size: int64(part.Size), ETag: part.Etag, ModifiedAt: convertTime(part.ModifiedUnixMs)}
+		copy(info.ID[:], part.PartId)
+		copy(info.Checksum[:], part.Checksum)
+		var err error
+		if _, info.SystemMetadata, _, err = decodeMetadata(part.Attributes, nil); err != nil {
+			return nil, err
+		}
+		infos = append(infos, info)
+	}
+	return infos, nil
+}
+
+// encodeMetadata returns the encoded Attributes and Tags messages.
+func encodeMetadata(userMetadata, systemMetadata, tags map[string]string) (encodedAttributes, encodedTags []byte, err error) {
+	if len(userMetadata)+len(systemMetadata)+len(tags) == 0 {
+		return nil, nil, nil
+	}
+	attributesMessage, tagsMessage := &protocol.Attributes{UserMetadata: userMetadata, SystemMetadata: systemMetadata}, &protocol.Tags{Tags: tags}
+	if max(attributesMessage.SizeVT(), tagsMessage.SizeVT()) > protocol.MaxAttributesBytes {
+		return nil, nil, fmt.Errorf("%w: metadata has %d bytes and tags have %d, the limit is %d each",
+			ErrInvalidArgument, attributesMessage.SizeVT(), tagsMessage.SizeVT(), protocol.MaxAttributesBytes)
+	}
+	if encodedAttributes, err = attributesMessage.MarshalVT(); err != nil {
+		return nil, nil, err
+	}
+	encodedTags, err = tagsMessage.MarshalVT()
+	return encodedAttributes, encodedTags, err
+}
+
+func decodeMetadata(encodedAttributes, encodedTags []byte) (userMetadata, systemMetadata, tags map[string]string, err error) {
+	var attributesMessage protocol.Attributes
+	var tagsMessage protocol.Tags
+	if err := attributesMessage.UnmarshalVT(encodedAttributes); err != nil {
+		return nil, nil, nil, fmt.Errorf("decode the stored metadata: %w", err)
+	}
+	if err := tagsMessage.UnmarshalVT(encodedTags); err != nil {
+		return nil, nil, nil, fmt.Errorf("decode the stored tags: %w", err)
+	}
+	return attributesMessage.UserMetadata, attributesMessage.SystemMetadata, tagsMessage.Tags, nil
+}
+
+// convertTime maps 0 to the zero time.
+func convertTime(unixMs int64) time.Time {
+	if unixMs == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(unixMs).UTC()
+}

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Condition is evaluated inside the commit. Every field that is set must hold. ETags are unquoted.
+type Condition struct {
+	IfAbsent  bool
+	IfVersion uint64
+	IfExists  bool
+	IfETag    string
+	IfNotETag string
+}
+
+func (c Condition) encode() *protocol.Condition {
+	if c == (Condition{}) {
+		return nil
+	}
+	return &protocol.Condition{IfAbsent: c.IfAbsent, IfVersion: c.IfVersion, IfExists: c.IfExists, IfEtag: c.IfETag, IfNotEtag: c.IfNotETag}
+}
+
+// OutcomeKind says what became of a write ID.
+type OutcomeKind int
+
+// The outcomes. Each is permanent, except OutcomeUnrecorded.
+const (
+	OutcomeUnrecorded         = OutcomeKind(protocol.OutcomeKind_OUTCOME_KIND_UNRECORDED)
+	OutcomeCommitted          = OutcomeKind(protocol.OutcomeKind_OUTCOME_KIND_COMMITTED)
+	OutcomeAborted            = OutcomeKind(protocol.OutcomeKind_OUTCOME_KIND_ABORTED)
+	OutcomePreconditionFailed = OutcomeKind(protocol.OutcomeKind_OUTCOME_KIND_PRECONDITION_FAILED)
+)
+
+// String returns "unrecorded", "committed", "aborted" or "precondition_failed".
+func (k OutcomeKind) String() string {
+	return strings.ToLower(strings.TrimPrefix(protocol.OutcomeKind(k).String(), "OUTCOME_KIND_"))
+}
+
+// Outcome is the recorded result of a write.
+type Outcome struct {
+	Kind    OutcomeKind
+	WriteID WriteID
+	// Version is that of the committed put or delete.
+	Version uint64
+	// PreviousVersion is the key's version before the write, or 0 if the key was absent.
+	PreviousVersion uint64
+	ModifiedAt      time.Time
+}
+
+func newOutcome(write *protocol.Write, outcome *protocol.Outcome) Outcome {
+	return Outcome{
+		Kind:            OutcomeKind(outcome.GetKind()),
+		WriteID:         WriteID(write.Id),
+		Version:         outcome.GetVersion(),
+		PreviousVersion: outcome.GetPreviousVersion(),
+		ModifiedAt:      convertTime(outcome.GetModifiedUnixMs()),
+	}
+}
+
+// proposeWrite proposes a Commit or a Delete. Any outcome but a commit is an *Error with the write ID.
+func (c *Client) proposeWrite(ctx context.Context, operation string, t target, write *protocol.Write, command *protocol.Command) (Outcome, error) {
+	result, err := c.proposeCommand(ctx, t, command, ErrOutcomeUnknown)
+	outcome := newOutcome(write, result.Outcome)
+	switch {
+	case err != nil:
+	case outcome.Kind == OutcomeCommitted:
+		return outcome, nil
+	case outcome.Kind == OutcomeAborted:
+		err = ErrWriteAborted
+	case outcome.Kind != OutcomePreconditionFailed:
+		err = fmt.Errorf("%w: the shard reported the outcome %s", ErrOutcomeUnknown, outcome.Kind)
+	case outcome.PreviousVersion == 0:
+		err = fmt.Errorf("%w: the key is absent", ErrPreconditionFailed)
+	default:
+		err = fmt.Errorf("%w: the key has version %d", ErrPreconditionFailed, outcome.PreviousVersion)
+	}
+	return Outcome{}, &Error{Operation: operation, Bucket: t.bucket, Key: t.key, WriteID: outcome.WriteID, CurrentVersion: outcome.PreviousVersion, Err: err}
+}
+
+// DeleteOptions are the options of Delete.
+type DeleteOptions struct {
+	Identity
+	Condition
+}
+
+// Delete removes a key's current version. Without a condition, deleting an
+// absent key succeeds with PreviousVersion 0. Reads in progress are not affected.
+func (c *Client) Delete(ctx context.Context, bucket, key string, options DeleteOptions) (outcome Outcome, err error) {
+	if err := options.validate(); err != nil {
+		return Outcome{}, wrapError("delete", bucket, key, err)
+	}
+	write := c.newWrite(options.Identity)
+	err = c.useKey(ctx, "delete", bucket, key, func(t target) error {
+		operation := &protocol.Command_Delete{Delete: &protocol.Delete{Write: write, Condition: options.encode()}}
+		outcome, err = c.proposeWrite(ctx, "delete", t, write, &protocol.Command{Operation: operation})
+		return err
+	})
+	return outcome, err
+}
+
+// Resolve returns the outcome of a write ID. If there is none, it records
+// OutcomeAborted, so that a commit still in transit cannot take effect.
+// If the shard is unreachable, the error is ErrOutcomeUnknown.
+func (c *Client) Resolve(ctx context.Context, bucket, key string, writeID WriteID) (Outcome, error) {
+	return c.ResolveIdentity(ctx, bucket, key, Identity{WriteID: writeID})
+}
+
+// ResolveIdentity is Resolve for a write ID or an idempotency key.
+func (c *Client) ResolveIdentity(ctx context.Context, bucket, key string, identity Identity) (Outcome, error) {
+	outcome, err := c.fetchOutcome(ctx, "resolve", bucket, key, identity, func(t target, write *protocol.Write) (*protocol.Outcome, error) {
+		operation := &protocol.Command_ResolveWrite{ResolveWrite: &protocol.ResolveWrite{Write: write}}
+		result, err := c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, ErrOutcomeUnknown)
+		return result.Outcome, err
+	})
+	if failure, isWrapped := errors.AsType[*Error](err); isWrapped {
+		// ErrUnavailable would claim that the write is not committed.
+		failure.WriteID, failure.Err = identity.WriteID, replaceSentinel(failure.Err, ErrUnavailable, ErrOutcomeUnknown)
+	}
+	return outcome, err
+}
+
+// GetOutcome reads the outcome of a write without settling it, so OutcomeUnrecorded proves nothing.
+func (c *Client) GetOutcome(ctx context.Context, bucket, key string, identity Identity) (Outcome, error) {
+	return c.fetchOutcome(ctx, "get outcome", bucket, key, identity, func(t target, write *protocol.Write) (*protocol.Outcome, error) {
+		outcome := &protocol.Outcome{}
+		return outcome, c.queryShard(ctx, t, protocol.Method_GET_OUTCOME, &protocol.GetOutcomeRequest{BucketId: t.bucketID, Key: key, Write: write}, outcome)
+	})
+}
+
+func (c *Client) fetchOutcome(ctx context.Context, operation, bucket, key string, identity Identity,
+	fetch func(target, *protocol.Write) (*protocol.Outcome, error),
+) (outcome Outcome, err error) {
+	if err = identity.validate(); identity.isZero() {
+		err = fmt.Errorf("%w: the write ID is unset", ErrInvalidArgument)
+	}
+	if err != nil {
+		return Outcome{}, wrapError(operation, bucket, key, err)
+	}
+	write := c.newWrite(identity)
+	err = c.useKey(ctx, operation, bucket, key, func(t target) error {
+		recorded, err := fetch(t, write)
+		if err == nil {
+			outcome = newOutcome(write, recorded)
+		}
+		return err
+	})
+	return outcome, err
+}

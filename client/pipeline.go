@@ -1,0 +1,146 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	// maxPipelineBytes bounds the stripes that one upload holds, without their parity.
+	maxPipelineBytes = 96 << 20
+	// maxStageCount bounds how often the same bytes are staged after ErrAttemptExpired.
+	maxStageCount = 3
+	// renewalsPerTimeout is the number of renewals of an upload within stage_timeout.
+	renewalsPerTimeout = 4
+)
+
+// partPipeline stages the stripes of one part and attaches them to an upload,
+// while it reads the following ones.
+type partPipeline struct {
+	client   *Client
+	target   target
+	uploadID []byte
+	partID   []byte
+	source   *sourceReader
+	progress func(byteCount int64)
+}
+
+func (c *Client) newPartPipeline(t target, uploadID []byte, source *sourceReader, progress func(int64)) *partPipeline {
+	partID := protocol.NewUUIDv7(c.wallClock())
+	return &partPipeline{client: c, target: t, uploadID: uploadID, partID: partID[:], source: source, progress: progress}
+}
+
+// run consumes firstStripe, if it is set, and the rest of the source. It returns
+// the part, without its number, once every stripe is attached.
+func (p *partPipeline) run(parent context.Context, firstStripe stripeData) (*protocol.Part, error) {
+	ctx, cancel := context.WithCancel(parent)
+	var failureOnce sync.Once
+	var firstErr error
+	recordFailure := func(err error) {
+		if err != nil {
+			failureOnce.Do(func() { firstErr = err; cancel() })
+		}
+	}
+	var renewer sync.WaitGroup
+	renewer.Go(func() { recordFailure(p.renewUntilDone(ctx)) })
+
+	hasher := xxh3.New()
+	maxStripeCount := maxPipelineBytes / p.source.getFullStripeBytes()
+	finished, inFlightCount := make(chan struct{}, maxStripeCount), 0
+	for data := firstStripe; ; data = (stripeData{}) {
+		if data.Buffer == nil {
+			for isAllocated := false; !isAllocated; {
+				if inFlightCount < maxStripeCount && len(finished) == 0 {
+					data, isAllocated = p.source.allocateStripe(inFlightCount == 0)
+				}
+				if !isAllocated {
+					<-finished
+					inFlightCount--
+				}
+			}
+			if err := p.source.fillStripe(ctx, data, 0); err != nil {
+				recordFailure(err)
+				break
+			}
+		}
+		_, _ = hasher.Write(data.Bytes) // It never fails.
+		inFlightCount++
+		go func(data stripeData) {
+			recordFailure(p.attachStripe(ctx, data))
+			p.source.releaseStripe(data)
+			finished <- struct{}{}
+		}(data)
+		if p.source.isAtEnd {
+			break
+		}
+	}
+	for range inFlightCount {
+		<-finished
+	}
+	cancel()
+	renewer.Wait()
+	checksum := hasher.Sum128().Bytes()
+	return &protocol.Part{PartId: p.partID, Size: uint64(p.source.offset), Checksum: checksum[:]}, firstErr
+}
+
+func (p *partPipeline) attachStripe(ctx context.Context, data stripeData) error {
+	if len(data.Bytes) == 0 {
+		return nil
+	}
+	for stageCount := 1; ; stageCount++ {
+		stripe, err := p.client.stageStripe(ctx, p.target, data.Bytes)
+		if err != nil {
+			return err
+		}
+		stripe.Offset = uint64(data.offset)
+		operation := &protocol.Command_AttachAttempt{AttachAttempt: &protocol.AttachAttempt{UploadId: p.uploadID, PartId: p.partID, Stripe: stripe}}
+		_, err = p.client.proposeCommand(ctx, p.target, &protocol.Command{Operation: operation}, ErrUnavailable)
+		if err == nil {
+			reportProgress(p.progress, len(data.Bytes))
+		}
+		if !errors.Is(err, ErrAttemptExpired) || stageCount == maxStageCount {
+			return err
+		}
+		p.client.refreshAfterExpiry(ctx)
+	}
+}
+
+// renewUntilDone keeps the upload and the part alive while the source stalls.
+// It fails only when they are gone.
+func (p *partPipeline) renewUntilDone(ctx context.Context) error {
+	for {
+		settings := p.client.getSettings()
+		interval := min(settings.StageTimeout(), time.Duration(settings.MultipartTimeoutMs)*time.Millisecond) / renewalsPerTimeout
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(interval):
+		}
+		operation := &protocol.Command_RenewUpload{RenewUpload: &protocol.RenewUpload{UploadId: p.uploadID, PartId: p.partID}}
+		if _, err := p.client.proposeCommand(ctx, p.target, &protocol.Command{Operation: operation}, ErrUnavailable); errors.Is(err, ErrUploadNotFound) {
+			return err
+		}
+	}
+}
+
+func (c *Client) stageStripe(ctx context.Context, t target, data []byte) (*protocol.Stripe, error) {
+	stripe, err := c.transfer.Stage(ctx, c.newAttemptID(t), data)
+	return stripe, convertError(ctx, err, ErrUnavailable)
+}
+
+// refreshAfterExpiry updates the map, because an attempt also expires when one of its disks is being drained.
+func (c *Client) refreshAfterExpiry(ctx context.Context) {
+	_, _, _ = c.getRecentView(ctx)
+}
+
+func reportProgress(progress func(byteCount int64), byteCount int) {
+	if progress != nil && byteCount > 0 {
+		progress(int64(byteCount))
+	}
+}

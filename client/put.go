@@ -1,0 +1,227 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// PutOptions are the options of Put, PutFile and Stage.
+type PutOptions struct {
+	Identity
+	Condition
+	// Size, if positive, is the exact length of the source. Otherwise the length
+	// is taken from the source's Len method, or is unknown.
+	Size int64
+	// SystemMetadata holds HTTP headers and S3 checksums.
+	UserMetadata, SystemMetadata, Tags map[string]string
+	// ETag replaces the default, which is derived from the checksum.
+	ETag string
+	// Progress receives the size of each newly staged piece, possibly from several goroutines.
+	Progress func(byteCount int64)
+}
+
+// CommitOptions hold what a caller knows only after it has read the source.
+type CommitOptions struct {
+	// ETag replaces PutOptions.ETag.
+	ETag string
+	// SystemMetadata is merged over PutOptions.SystemMetadata.
+	SystemMetadata map[string]string
+}
+
+// Put stores the source, up to its io.EOF, as a new version of the key. After an
+// error nothing is visible, unless the error is ErrOutcomeUnknown or ErrWriteIDExpired.
+//
+// If the staged data expires and source is an io.Seeker, Put stages it again.
+func (c *Client) Put(ctx context.Context, bucket, key string, source io.Reader, options PutOptions) (ObjectInfo, error) {
+	seeker, isSeekable := source.(io.Seeker)
+	var startOffset int64
+	if isSeekable {
+		var err error
+		startOffset, err = seeker.Seek(0, io.SeekCurrent)
+		isSeekable = err == nil
+	}
+	for stageCount := 1; ; stageCount++ {
+		var info ObjectInfo
+		staged, err := c.Stage(ctx, bucket, key, source, options)
+		if err == nil {
+			info, err = staged.Commit(ctx, CommitOptions{})
+		}
+		// An expired attempt can never commit, so the next one starts with no outcome in doubt.
+		if !errors.Is(err, ErrAttemptExpired) || !isSeekable || stageCount == maxStageCount {
+			return info, err
+		}
+		if _, seekErr := seeker.Seek(startOffset, io.SeekStart); seekErr != nil {
+			return ObjectInfo{}, err
+		}
+		if staged != nil && options.isZero() {
+			options.WriteID = staged.WriteID()
+		}
+		options.Progress = nil
+		c.logger.Info("staging again", "write_id", options.WriteID, "error", err)
+		c.refreshAfterExpiry(ctx)
+	}
+}
+
+// StagedObject is content that is durable but invisible. Unless it is committed
+// within the cluster's stage_timeout, the cluster reclaims it. It holds no local resources.
+type StagedObject struct {
+	client   *Client
+	target   target
+	options  PutOptions
+	write    *protocol.Write
+	size     int64
+	checksum Checksum
+
+	// The content is one of these three.
+	inlineData []byte
+	stripe     *protocol.Stripe
+	uploadID   []byte
+	// part is the upload's only part.
+	part *protocol.Part
+
+	isAbandoned atomic.Bool
+	// isInDoubt is set once a Commit has ended with ErrOutcomeUnknown.
+	isInDoubt atomic.Bool
+}
+
+// Stage is the first half of Put: it makes the source durable, but not visible.
+func (c *Client) Stage(ctx context.Context, bucket, key string, source io.Reader, options PutOptions) (*StagedObject, error) {
+	staged := &StagedObject{client: c, options: options}
+	if err := staged.stageSource(ctx, bucket, key, source); err != nil {
+		return nil, wrapError("put", bucket, key, staged.convertExpiry(ctx, err))
+	}
+	// A generated write ID is issued only now, so that a long upload does not age it.
+	staged.write = c.newWrite(options.Identity)
+	return staged, nil
+}
+
+func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, source io.Reader) (err error) {
+	if err := s.options.validate(); err != nil {
+		return err
+	}
+	if _, err := s.buildObject(CommitOptions{}); err != nil {
+		return err
+	}
+	if s.target, err = s.client.resolveTarget(ctx, bucket, key); err != nil {
+		return err
+	}
+	reader, err := s.client.newSourceReader(source, s.options.Size)
+	if err != nil {
+		return err
+	}
+	data, err := reader.readFirstStripe(ctx)
+	if err != nil {
+		return err
+	}
+	if !reader.isAtEnd {
+		return s.stageUpload(ctx, reader, data)
+	}
+	defer reader.releaseStripe(data)
+	s.size, s.checksum = int64(len(data.Bytes)), xxh3.Hash128(data.Bytes).Bytes()
+	if len(data.Bytes) <= int(reader.settings.InlineLimitBytes) {
+		s.inlineData = append(s.inlineData, data.Bytes...)
+	} else if s.stripe, err = s.client.stageStripe(ctx, s.target, data.Bytes); err != nil {
+		return err
+	}
+	reportProgress(s.options.Progress, len(data.Bytes))
+	return nil
+}
+
+// stageUpload stages an object of several stripes as an upload with one part.
+func (s *StagedObject) stageUpload(ctx context.Context, reader *sourceReader, firstStripe stripeData) (err error) {
+	upload := &protocol.Upload{}
+	if err := s.client.createUpload(ctx, s.target, upload); err != nil {
+		reader.releaseStripe(firstStripe)
+		return err
+	}
+	s.uploadID = upload.UploadId
+	if s.part, err = s.client.newPartPipeline(s.target, s.uploadID, reader, s.options.Progress).run(ctx, firstStripe); err != nil {
+		return err
+	}
+	s.part.Number = 1
+	s.size, s.checksum = int64(s.part.Size), Checksum(s.part.Checksum)
+	return s.client.finishPart(ctx, s.target, s.uploadID, s.part, ErrUnavailable)
+}
+
+// convertExpiry turns each error that staging again would cure into ErrAttemptExpired.
+func (s *StagedObject) convertExpiry(ctx context.Context, err error) error {
+	if s.target.bucketID != 0 && errors.Is(err, ErrBucketNotFound) {
+		if bucketID, resolveErr := s.client.resolveBucket(ctx, s.target.bucket, s.target.bucketID); resolveErr == nil && bucketID != s.target.bucketID {
+			return replaceSentinel(err, ErrBucketNotFound, ErrAttemptExpired)
+		}
+	}
+	return replaceSentinel(replaceSentinel(err, ErrUploadNotFound, ErrAttemptExpired), ErrInvalidPart, ErrAttemptExpired)
+}
+
+// Size returns the length of the content.
+func (s *StagedObject) Size() int64 { return s.size }
+
+// Checksum returns the checksum of the content.
+func (s *StagedObject) Checksum() Checksum { return s.checksum }
+
+// WriteID returns the ID under which Commit writes.
+func (s *StagedObject) WriteID() WriteID { return WriteID(s.write.Id) }
+
+// Abandon makes later calls of Commit fail. It sends nothing: the cluster
+// reclaims the content as it would after a crash of this process.
+func (s *StagedObject) Abandon() { s.isAbandoned.Store(true) }
+
+// Commit makes the content the key's current version, if the condition holds.
+// It may be repeated, and then returns the same outcome. It does not stage again after ErrAttemptExpired.
+func (s *StagedObject) Commit(ctx context.Context, options CommitOptions) (ObjectInfo, error) {
+	object, err := s.buildObject(options)
+	if s.isAbandoned.Load() {
+		err = fmt.Errorf("%w: the staged object was abandoned", ErrInvalidArgument)
+	}
+	if err != nil {
+		return ObjectInfo{}, s.target.wrapError("put", err)
+	}
+	commit := &protocol.Commit{Write: s.write, Condition: s.options.encode(), Object: object, InlineData: s.inlineData, Stripe: s.stripe, UploadId: s.uploadID}
+	if s.part != nil {
+		commit.Parts = []*protocol.Part{s.part}
+	}
+	info, err := s.client.commitObject(ctx, "put", s.target, commit)
+	switch {
+	case err == nil:
+		return info, nil
+	case errors.Is(err, ErrOutcomeUnknown):
+		s.isInDoubt.Store(true)
+	case s.isInDoubt.Load():
+		for _, refusal := range refusalsOutsideLog {
+			err = replaceSentinel(err, refusal, ErrOutcomeUnknown)
+		}
+	}
+	return ObjectInfo{}, s.convertExpiry(ctx, err)
+}
+
+func (s *StagedObject) buildObject(options CommitOptions) (*protocol.Object, error) {
+	systemMetadata := s.options.SystemMetadata
+	if len(options.SystemMetadata) > 0 {
+		systemMetadata = map[string]string{}
+		maps.Copy(systemMetadata, s.options.SystemMetadata)
+		maps.Copy(systemMetadata, options.SystemMetadata)
+	}
+	object := &protocol.Object{Size: uint64(s.size), Checksum: s.checksum[:], Etag: cmp.Or(options.ETag, s.options.ETag)}
+	var err error
+	object.Attributes, object.Tags, err = encodeMetadata(s.options.UserMetadata, systemMetadata, s.options.Tags)
+	return object, err
+}
+
+func (c *Client) commitObject(ctx context.Context, operation string, t target, commit *protocol.Commit) (ObjectInfo, error) {
+	outcome, err := c.proposeWrite(ctx, operation, t, commit.Write, &protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
+	if err != nil {
+		return ObjectInfo{}, err
+	}
+	info, err := newObjectInfo(t.bucket, t.key, commit.Object)
+	info.Version, info.ModifiedAt, info.WriteID = outcome.Version, outcome.ModifiedAt, outcome.WriteID
+	return info, t.wrapError(operation, err)
+}

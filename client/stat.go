@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// maxLookupWait is how long a leader holds one request of Wait.
+const maxLookupWait = 20 * time.Second
+
+// StatOptions are the options of StatWithOptions.
+type StatOptions struct {
+	// IncludeParts fills ObjectInfo.Parts for a multipart object.
+	IncludeParts bool
+}
+
+func (c *Client) lookUpKey(ctx context.Context, t target, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+	request.BucketId, request.Key = t.bucketID, t.key
+	response := &protocol.LookupResponse{}
+	return response, c.queryShard(ctx, t, protocol.Method_LOOKUP, request, response)
+}
+
+// lookUpInfo is lookUpKey with a decoded description.
+func (c *Client) lookUpInfo(ctx context.Context, t target, request *protocol.LookupRequest) (ObjectInfo, *protocol.LookupResponse, error) {
+	response, err := c.lookUpKey(ctx, t, request)
+	if err != nil {
+		return ObjectInfo{}, nil, err
+	}
+	info, err := newObjectInfo(t.bucket, t.key, response.Object)
+	if err == nil {
+		info.Parts, err = newPartInfos(response.Parts)
+	}
+	return info, response, err
+}
+
+// Stat describes a key's current version, or fails with ErrNotFound.
+func (c *Client) Stat(ctx context.Context, bucket, key string) (ObjectInfo, error) {
+	return c.StatWithOptions(ctx, bucket, key, StatOptions{})
+}
+
+// StatWithOptions is Stat with options.
+func (c *Client) StatWithOptions(ctx context.Context, bucket, key string, options StatOptions) (info ObjectInfo, err error) {
+	err = c.useKey(ctx, "stat", bucket, key, func(t target) error {
+		info, _, err = c.lookUpInfo(ctx, t, &protocol.LookupRequest{IncludeParts: options.IncludeParts})
+		return err
+	})
+	return info, err
+}
+
+// Wait blocks until the key exists with a version above afterVersion, or ctx
+// ends. The shard's leader holds the request, so nothing is polled. Once the
+// bucket has been found, Wait continues through outages.
+func (c *Client) Wait(ctx context.Context, bucket, key string, afterVersion uint64) (info ObjectInfo, err error) {
+	err = c.useKey(ctx, "wait for", bucket, key, func(t target) error {
+		info, err = c.waitForVersion(ctx, t, afterVersion)
+		return err
+	})
+	return info, err
+}
+
+func (c *Client) waitForVersion(ctx context.Context, t target, afterVersion uint64) (ObjectInfo, error) {
+	waitDuration := max(min(maxLookupWait, c.timeout/2), time.Millisecond)
+	for retryIndex := 0; ctx.Err() == nil; {
+		startedAt := time.Now()
+		info, _, err := c.lookUpInfo(ctx, t, &protocol.LookupRequest{WaitMs: uint32(waitDuration.Milliseconds()), AfterVersion: afterVersion})
+		switch {
+		case err == nil && info.Version > afterVersion:
+			return info, nil
+		case err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrUnavailable):
+			return ObjectInfo{}, err
+		case time.Since(startedAt) < waitDuration/2:
+			sleepBeforeRetry(ctx, retryIndex)
+			retryIndex++
+		default:
+			retryIndex = 0
+		}
+	}
+	return ObjectInfo{}, fmt.Errorf("no version above %d appeared: %w", afterVersion, ctx.Err())
+}
+
+// SetTags replaces the tags of a key's current version, which keeps its version number.
+func (c *Client) SetTags(ctx context.Context, bucket, key string, tags map[string]string) error {
+	return c.useKey(ctx, "set tags of", bucket, key, func(t target) error {
+		_, encodedTags, err := encodeMetadata(nil, nil, tags)
+		if err != nil {
+			return err
+		}
+		response, err := c.lookUpKey(ctx, t, &protocol.LookupRequest{})
+		if err != nil {
+			return err
+		}
+		change := &protocol.SetTags{Version: response.Object.GetVersion(), Tags: encodedTags, TagsRevision: response.TagsRevision}
+		_, err = c.proposeCommand(ctx, t, &protocol.Command{Operation: &protocol.Command_SetTags{SetTags: change}}, ErrOutcomeUnknown)
+		// A write that came after the lookup also replaced the tags, so this change counts as applied just before it.
+		if errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrNotFound) {
+			return nil
+		}
+		return err
+	})
+}

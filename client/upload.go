@@ -1,0 +1,207 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// UploadOptions are the options of CreateUpload.
+type UploadOptions struct {
+	UserMetadata, SystemMetadata, Tags map[string]string
+}
+
+// UploadInfo describes a multipart upload that is in progress.
+type UploadInfo struct {
+	Bucket, Key, UploadID              string
+	CreatedAt                          time.Time
+	UserMetadata, SystemMetadata, Tags map[string]string
+}
+
+func newUploadInfo(bucket string, upload *protocol.Upload) (info UploadInfo, err error) {
+	uploadID, err := uuid.FromBytes(upload.GetUploadId())
+	if err != nil {
+		return UploadInfo{}, fmt.Errorf("decode the upload ID: %w", err)
+	}
+	info = UploadInfo{Bucket: bucket, Key: upload.Key, UploadID: uploadID.String(), CreatedAt: convertTime(upload.CreatedUnixMs)}
+	info.UserMetadata, info.SystemMetadata, info.Tags, err = decodeMetadata(upload.Attributes, upload.Tags)
+	return info, err
+}
+
+func parseUploadID(text string) ([]byte, error) {
+	id, err := uuid.Parse(text)
+	if err != nil || id.Version() != 7 {
+		return nil, fmt.Errorf("%w: upload ID %.80q is not a UUIDv7", ErrUploadNotFound, text)
+	}
+	return id[:], nil
+}
+
+// useUpload is useKey for one upload.
+func (c *Client) useUpload(ctx context.Context, operation, bucket, key, uploadID string, use func(t target, uploadID []byte) error) error {
+	return c.useKey(ctx, operation, bucket, key, func(t target) error {
+		parsedID, err := parseUploadID(uploadID)
+		if err != nil {
+			return err
+		}
+		return use(t, parsedID)
+	})
+}
+
+// CreateUpload starts a multipart upload, whose parts may come from several
+// processes. The cluster aborts it after multipart_timeout without activity.
+// Put needs none, whatever the size.
+func (c *Client) CreateUpload(ctx context.Context, bucket, key string, options UploadOptions) (info UploadInfo, err error) {
+	err = c.useKey(ctx, "create upload of", bucket, key, func(t target) error {
+		upload := &protocol.Upload{IsMultipart: true}
+		if upload.Attributes, upload.Tags, err = encodeMetadata(options.UserMetadata, options.SystemMetadata, options.Tags); err != nil {
+			return err
+		}
+		if err := c.createUpload(ctx, t, upload); err != nil {
+			return err
+		}
+		info, err = newUploadInfo(bucket, upload)
+		return err
+	})
+	return info, err
+}
+
+// createUpload fills in upload's key, ID and time, and records it.
+func (c *Client) createUpload(ctx context.Context, t target, upload *protocol.Upload) error {
+	now := c.wallClock()
+	uploadID := protocol.NewUUIDv7(now)
+	upload.Key, upload.UploadId, upload.CreatedUnixMs = t.key, uploadID[:], now.UnixMilli()
+	operation := &protocol.Command_CreateUpload{CreateUpload: &protocol.CreateUpload{Upload: upload}}
+	_, err := c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, ErrUnavailable)
+	return err
+}
+
+// PartOptions are the options of StagePart. The fields are as in PutOptions.
+type PartOptions struct {
+	Size     int64
+	Progress func(byteCount int64)
+}
+
+// StagedPart is a part that is durable but does not yet belong to its upload.
+// Unless it is finished, the cluster reclaims it.
+type StagedPart struct {
+	client   *Client
+	target   target
+	uploadID []byte
+	part     *protocol.Part
+}
+
+// StagePart makes the source durable as a candidate for the part with the given number.
+func (c *Client) StagePart(ctx context.Context, bucket, key, uploadID string, number int, source io.Reader, options PartOptions) (*StagedPart, error) {
+	staged := &StagedPart{client: c}
+	err := c.useUpload(ctx, "stage part of", bucket, key, uploadID, func(t target, uploadID []byte) error {
+		if number < 1 || number > MaxPartCount {
+			return fmt.Errorf("%w: part number is %d, expected 1 to %d", ErrInvalidArgument, number, MaxPartCount)
+		}
+		// An upload cannot move to a re-created bucket, and the source cannot be read twice.
+		if staged.uploadID != nil {
+			return fmt.Errorf("%w: its bucket was deleted", ErrUploadNotFound)
+		}
+		staged.target, staged.uploadID = t, uploadID
+		reader, err := c.newSourceReader(source, options.Size)
+		if err != nil {
+			return err
+		}
+		staged.part, err = c.newPartPipeline(t, uploadID, reader, options.Progress).run(ctx, stripeData{})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	staged.part.Number = uint32(number)
+	return staged, nil
+}
+
+// Size returns the length of the part.
+func (p *StagedPart) Size() int64 { return int64(p.part.Size) }
+
+// Checksum returns the checksum of the part.
+func (p *StagedPart) Checksum() Checksum { return Checksum(p.part.Checksum) }
+
+// Finish makes this the upload's part of its number, and replaces any earlier one.
+func (p *StagedPart) Finish(ctx context.Context, options CommitOptions) (PartInfo, error) {
+	var err error
+	p.part.Etag, p.part.ModifiedUnixMs = options.ETag, p.client.wallClock().UnixMilli()
+	if p.part.Attributes, _, err = encodeMetadata(nil, options.SystemMetadata, nil); err == nil {
+		err = p.client.finishPart(ctx, p.target, p.uploadID, p.part, ErrOutcomeUnknown)
+	}
+	var infos []PartInfo
+	if err == nil {
+		infos, err = newPartInfos([]*protocol.Part{p.part})
+	}
+	if err != nil {
+		return PartInfo{}, p.target.wrapError("finish part of", err)
+	}
+	return infos[0], nil
+}
+
+func (c *Client) finishPart(ctx context.Context, t target, uploadID []byte, part *protocol.Part, undecided error) error {
+	operation := &protocol.Command_FinishPart{FinishPart: &protocol.FinishPart{UploadId: uploadID, Part: part}}
+	_, err := c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, undecided)
+	return err
+}
+
+// CompleteOptions are the options of CompleteUpload.
+type CompleteOptions struct {
+	Identity
+	Condition
+	ETag string
+	// These become the object's. Those of CreateUpload are not merged in.
+	UserMetadata, SystemMetadata, Tags map[string]string
+}
+
+// CompleteUpload commits the concatenation of parts, which come from Finish or
+// ListAllParts, in ascending order of number. It fails with ErrInvalidPart if one
+// has been replaced since. Repeating it with the same Identity returns the first result.
+func (c *Client) CompleteUpload(ctx context.Context, bucket, key, uploadID string, parts []PartInfo, options CompleteOptions) (info ObjectInfo, err error) {
+	const operation = "complete upload of"
+	err = c.useUpload(ctx, operation, bucket, key, uploadID, func(t target, uploadID []byte) error {
+		if err := options.validate(); err != nil {
+			return err
+		}
+		if len(parts) == 0 || len(parts) > MaxPartCount {
+			return fmt.Errorf("%w: got %d parts, expected 1 to %d", ErrInvalidPart, len(parts), MaxPartCount)
+		}
+		checksum := combineChecksums(parts)
+		object := &protocol.Object{Checksum: checksum[:], Etag: options.ETag, PartCount: uint32(len(parts))}
+		if object.Attributes, object.Tags, err = encodeMetadata(options.UserMetadata, options.SystemMetadata, options.Tags); err != nil {
+			return err
+		}
+		commit := &protocol.Commit{Write: c.newWrite(options.Identity), Condition: options.encode(), Object: object, UploadId: uploadID}
+		for _, part := range parts {
+			object.Size += uint64(part.Size)
+			commit.Parts = append(commit.Parts, &protocol.Part{Number: uint32(part.Number), PartId: part.ID[:]})
+		}
+		info, err = c.commitObject(ctx, operation, t, commit)
+		return err
+	})
+	return info, err
+}
+
+// combineChecksums returns the checksum of a multipart object.
+func combineChecksums(parts []PartInfo) Checksum {
+	var concatenated []byte
+	for _, part := range parts {
+		concatenated = append(concatenated, part.Checksum[:]...)
+	}
+	return xxh3.Hash128(concatenated).Bytes()
+}
+
+// AbortUpload discards an upload and its parts.
+func (c *Client) AbortUpload(ctx context.Context, bucket, key, uploadID string) error {
+	return c.useUpload(ctx, "abort upload of", bucket, key, uploadID, func(t target, uploadID []byte) error {
+		operation := &protocol.Command_AbortUpload{AbortUpload: &protocol.AbortUpload{UploadId: uploadID}}
+		_, err := c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, ErrOutcomeUnknown)
+		return err
+	})
+}

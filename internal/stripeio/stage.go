@@ -1,0 +1,246 @@
+package stripeio
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/checksum"
+	"github.com/curlew-genomics/cpstore/internal/erasure"
+	"github.com/curlew-genomics/cpstore/internal/placement"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	minRetryDelay = 5 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
+	// maxRetryDuration bounds how long Stage waits for usable servers to appear.
+	maxRetryDuration = 10 * time.Second
+)
+
+// staging is the state of one Stage call.
+type staging struct {
+	batch
+	transfer *Transfer
+	// stripe.DiskIds[i] is 0 until fragment i is durable.
+	stripe       *protocol.Stripe
+	fragments    [][]byte
+	tables       []byte
+	parityCount  int
+	missingCount int
+	hedgeCount   int
+
+	// failedDiskIDs are not tried again before the next backoff.
+	failedDiskIDs []uint32
+	refusalCount  int
+	lastFailure   error
+	retryDelay    time.Duration
+	retryAt       time.Time
+}
+
+// Stage encodes data and returns its descriptor once all k+m fragments are
+// durable. data holds 1 byte to k times MaxFragmentBytes, and is not retained.
+//
+// A fragment may reach several disks under one ID. The descriptor names one of
+// them, and the storage servers collect the other copies.
+func (t *Transfer) Stage(ctx context.Context, attemptID protocol.AttemptID, data []byte) (*protocol.Stripe, error) {
+	settings := t.router.View().Settings()
+	dataCount, parityCount := erasure.ChooseDataFragmentCount(len(data), settings), int(settings.ParityFragmentCount)
+	fragments, scratch := erasure.Encode(data, dataCount, parityCount)
+	defer scratch.Release()
+
+	s := &staging{transfer: t, fragments: fragments, parityCount: parityCount, missingCount: len(fragments)}
+	s.stripe = &protocol.Stripe{
+		AttemptId:         attemptID[:],
+		Size:              uint32(len(data)),
+		DataFragmentCount: uint32(dataCount),
+		DiskIds:           make([]uint32, len(fragments)),
+		Checksums:         make([]uint64, len(fragments)),
+	}
+	s.tables = make([]byte, 0, len(fragments)*s.getTableSize())
+	for index, fragment := range fragments {
+		s.tables = checksum.AppendTable(s.tables, checksum.ComputeSeed(attemptID, index), fragment)
+		s.stripe.Checksums[index] = checksum.HashTable(s.getTable(index))
+	}
+	s.initialize(t.router.Pool(), &t.writes, len(fragments))
+	defer s.close()
+	if err := s.run(ctx); err != nil {
+		return nil, fmt.Errorf("stage %d+%d fragments: %w", dataCount, parityCount, err)
+	}
+	s.recordSuccess(len(fragments[0]))
+	return s.stripe, nil
+}
+
+func (s *staging) getTableSize() int {
+	return checksum.CountBlocks(len(s.fragments[0])) * checksum.EntrySize
+}
+
+func (s *staging) getTable(fragmentIndex int) []byte {
+	return s.tables[fragmentIndex*s.getTableSize():][:s.getTableSize()]
+}
+
+func (s *staging) run(ctx context.Context) error {
+	hedgeDelay := s.tracker.getHedgeDelay(len(s.fragments[0]))
+	for {
+		maxDelay := min(hedgeDelay, maxRetryDelay)
+		if !time.Now().Before(s.retryAt) {
+			if err := s.startUnassigned(); err != nil {
+				return s.addLastFailure(err)
+			}
+		}
+		if retryDelay := time.Until(s.retryAt); retryDelay > 0 {
+			maxDelay = min(maxDelay, retryDelay)
+		}
+		for _, completed := range s.wait(ctx, s.missingCount, maxDelay) {
+			s.recordCall(completed)
+		}
+		if s.missingCount == 0 {
+			return nil
+		}
+		if s.refusalCount > s.parityCount {
+			return s.lastFailure
+		}
+		if err := s.checkDeadline(ctx, s.transfer.Timeout); err != nil {
+			return s.addLastFailure(err)
+		}
+		s.hedgeStragglers(hedgeDelay)
+	}
+}
+
+func (s *staging) addLastFailure(err error) error {
+	if s.lastFailure == nil {
+		return err
+	}
+	return fmt.Errorf("%w (last failure: %s)", err, s.lastFailure.Error())
+}
+
+func (s *staging) recordCall(completed *call) {
+	completed.payload.Release()
+	switch {
+	case s.stripe.DiskIds[completed.fragmentIndex] != 0:
+	case completed.err == nil:
+		s.stripe.DiskIds[completed.fragmentIndex] = completed.diskID
+		s.missingCount--
+	default:
+		s.tracker.recordFailure(completed)
+		s.failedDiskIDs = append(s.failedDiskIDs, completed.diskID)
+		if isRefusal(completed.err) {
+			s.refusalCount++
+		}
+		if s.refusalCount <= s.parityCount || isRefusal(completed.err) {
+			s.lastFailure = fmt.Errorf("disk %d: %w", completed.diskID, completed.err)
+		}
+	}
+}
+
+// startUnassigned starts a write for each fragment that is neither durable nor
+// in flight, or schedules a retry. It fails once retries have lasted too long.
+func (s *staging) startUnassigned() error {
+	pickers := s.transfer.getPickers()
+	if len(s.calls) == 0 {
+		diskIDs, _ := pickers.primary.Pick(len(s.fragments), nil, func(diskID uint32) bool {
+			return s.transfer.getHealth(pickers.view, s.tracker, diskID) != healthy
+		})
+		for index, diskID := range diskIDs {
+			s.startWrite(pickers, index, diskID)
+		}
+	}
+	// So many failures indicate overload, which immediate replacements would increase.
+	if len(s.failedDiskIDs) > len(s.fragments) {
+		return s.scheduleRetry(protocol.Errorf(protocol.Code_UNAVAILABLE, "storage servers keep failing the writes"))
+	}
+	for index, diskID := range s.stripe.DiskIds {
+		if diskID != 0 || slices.ContainsFunc(s.calls, func(c *call) bool { return c.isInFlight && c.fragmentIndex == index }) {
+			continue
+		}
+		diskID, err := s.pickDisk(pickers, index, down)
+		if err != nil {
+			return s.scheduleRetry(err)
+		}
+		s.startWrite(pickers, index, diskID)
+	}
+	return nil
+}
+
+func (s *staging) scheduleRetry(cause error) error {
+	if s.retryDelay == maxRetryDelay && time.Since(s.startedAt) >= maxRetryDuration {
+		return cause
+	}
+	s.retryDelay = min(max(2*s.retryDelay, minRetryDelay), maxRetryDelay)
+	s.retryAt = time.Now().Add(s.retryDelay/2 + rand.N(s.retryDelay/2))
+	s.failedDiskIDs = s.failedDiskIDs[:0]
+	return nil
+}
+
+// pickDisk returns a disk for one fragment that is as healthy as possible, and no
+// worse than worstHealth. The placement rule holds whichever writes in flight win.
+func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth health) (uint32, error) {
+	keptDiskIDs := slices.DeleteFunc(slices.Clone(s.stripe.DiskIds), func(diskID uint32) bool { return diskID == 0 })
+	var slowNodeIDs []uint32
+	for _, call := range s.calls {
+		switch {
+		case !call.isInFlight:
+		case call.fragmentIndex == fragmentIndex || s.stripe.DiskIds[call.fragmentIndex] != 0:
+			slowNodeIDs = append(slowNodeIDs, call.nodeID)
+		default:
+			keptDiskIDs = append(keptDiskIDs, call.diskID)
+		}
+	}
+	for allowedHealth := healthy; ; allowedHealth++ {
+		picker := pickers.primary
+		if allowedHealth == down {
+			picker = pickers.fallback
+		}
+		diskIDs, err := picker.Pick(1, keptDiskIDs, func(diskID uint32) bool {
+			return slices.Contains(s.failedDiskIDs, diskID) || slices.Contains(slowNodeIDs, placement.FindNode(pickers.view, diskID).Id) ||
+				s.transfer.getHealth(pickers.view, s.tracker, diskID) > allowedHealth
+		})
+		if err == nil {
+			return diskIDs[0], nil
+		}
+		if allowedHealth == worstHealth {
+			return 0, protocol.Errorf(protocol.Code_UNAVAILABLE, "too few storage servers are usable in distinct failure domains")
+		}
+	}
+}
+
+// hedgeStragglers sends slow fragments to a second disk. While no fragment is
+// durable, the cause is more likely this client's link or general overload.
+func (s *staging) hedgeStragglers(hedgeDelay time.Duration) {
+	durableCount := len(s.fragments) - s.missingCount
+	for _, slow := range s.calls {
+		age := time.Since(slow.startedAt)
+		if !slow.isInFlight || slow.isHedged || s.stripe.DiskIds[slow.fragmentIndex] != 0 || age < hedgeDelay || s.hedgeCount >= len(s.fragments) {
+			continue
+		}
+		pickers := s.transfer.getPickers()
+		isFree := s.transfer.getHealth(pickers.view, s.tracker, slow.diskID) != healthy || durableCount > 0 && isOverdue(age, hedgeDelay)
+		if !isFree && durableCount < s.missingCount {
+			continue
+		}
+		if diskID, err := s.pickDisk(pickers, slow.fragmentIndex, suspect); err == nil && (isFree || s.tracker.acquireHedges(1)) {
+			slow.isHedged = true
+			s.hedgeCount++
+			s.startWrite(pickers, slow.fragmentIndex, diskID)
+		}
+	}
+}
+
+func (s *staging) startWrite(pickers *pickers, fragmentIndex int, diskID uint32) {
+	attemptID := protocol.AttemptID(s.stripe.AttemptId)
+	write := &call{fragmentIndex: fragmentIndex, diskID: diskID, fragmentID: protocol.NewFragmentID(attemptID, fragmentIndex)}
+	s.start(pickers.view, write, rpc.Request{
+		Method: protocol.Method_WRITE_FRAGMENT,
+		Message: &protocol.WriteFragmentRequest{
+			DiskId:        diskID,
+			FragmentId:    write.fragmentID[:],
+			ChecksumSeed:  checksum.ComputeSeed(attemptID, fragmentIndex),
+			ChecksumTable: s.getTable(fragmentIndex),
+		},
+		Payload: s.fragments[fragmentIndex : fragmentIndex+1],
+		IsBulk:  len(s.fragments[fragmentIndex]) > bulkBytes,
+	})
+}

@@ -1,0 +1,90 @@
+// Package stripeio stages one stripe on storage servers and reads it back. It
+// replaces or decodes around slow and failed servers, and verifies what it returns.
+package stripeio
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/placement"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/routing"
+)
+
+const (
+	// DefaultTimeout is the initial Transfer.Timeout.
+	DefaultTimeout = 30 * time.Second
+	// A payload above bulkBytes uses the bulk connection, so that it delays no small request.
+	bulkBytes = 256 << 10
+	// Reports of bad fragments are hints, so those above this rate are dropped.
+	reportsPerSecond = 20
+)
+
+// Transfer holds what one process has observed about the storage servers. It is
+// safe for concurrent use and owns no goroutine. Its router must have a map.
+type Transfer struct {
+	// Timeout bounds a call whose context has no deadline. Set it before the first call.
+	Timeout time.Duration
+
+	router        *routing.Router
+	pickers       atomic.Pointer[pickers]
+	reads, writes tracker
+	reportLimiter *rate.Limiter
+}
+
+// pickers belong to one epoch of the map.
+type pickers struct {
+	view              *clustermap.View
+	primary, fallback *placement.Picker
+}
+
+// New returns a Transfer that uses router's connections and map.
+func New(router *routing.Router) *Transfer {
+	return &Transfer{
+		Timeout:       DefaultTimeout,
+		router:        router,
+		reads:         tracker{minHedgeDelay: minReadHedgeDelay},
+		writes:        tracker{minHedgeDelay: minWriteHedgeDelay},
+		reportLimiter: rate.NewLimiter(reportsPerSecond, reportsPerSecond),
+	}
+}
+
+func (t *Transfer) getPickers() *pickers {
+	view, cached := t.router.View(), t.pickers.Load()
+	if cached == nil || cached.view != view {
+		cached = &pickers{view, placement.NewPicker(view), placement.NewFallbackPicker(view)}
+		t.pickers.Store(cached)
+	}
+	return cached
+}
+
+// health orders disks by how likely they are to answer promptly.
+type health int
+
+const (
+	healthy health = iota
+	// suspect: the disk or its server failed or lost a hedge a moment ago.
+	suspect
+	down
+)
+
+func (t *Transfer) getHealth(view *clustermap.View, tracker *tracker, diskID uint32) health {
+	disk := view.Disk(diskID)
+	node := view.Node(disk.GetNodeId())
+	switch {
+	case node == nil || node.IsDown || disk.IsOffline || disk.State == protocol.State_STATE_LOST || !t.router.Pool().IsResponsive(node.Address):
+		return down
+	case tracker.isSuspect(node.Id, diskID):
+		return suspect
+	}
+	return healthy
+}
+
+// isRefusal reports whether err concerns the caller's access, so that no other server would accept the request.
+func isRefusal(err error) bool {
+	code := protocol.GetCode(err)
+	return code == protocol.Code_PERMISSION_DENIED || code == protocol.Code_UNAUTHENTICATED || code == protocol.Code_BUCKET_NOT_FOUND
+}
