@@ -1,0 +1,154 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/segment"
+)
+
+// Limits of the reads that wait for one disk.
+const (
+	maxActiveReadCount = 32
+	maxQueuedReadCount = 4096
+)
+
+// minReopenInterval separates the index rebuilds of a disk.
+const minReopenInterval = 10 * time.Second
+
+// disk is one directory of the server.
+type disk struct {
+	options *Options
+	logger  *slog.Logger
+	path    string
+	// storeID is 0, and store nil, if the directory could not be opened. A
+	// store that fails stays here and answers DISK_OFFLINE.
+	storeID uint64
+	store   atomic.Pointer[segment.Store]
+	// id caches the disk's ID in the map; 0 until it has been found.
+	id    atomic.Uint32
+	reads *admission
+
+	// backlog is the collector's latest summary.
+	backlog                     atomic.Pointer[backlog]
+	scrubbedBytes, corruptCount atomic.Uint64
+}
+
+func newDisk(options *Options, path string) *disk {
+	d := &disk{options: options, logger: options.Logger.With("disk", path), path: path}
+	d.reads = newAdmission("reads of disk "+path, maxActiveReadCount, maxQueuedReadCount)
+	d.backlog.Store(&backlog{})
+	return d
+}
+
+func (d *disk) open() error {
+	store, err := segment.Open(segment.Options{FS: d.options.FS, Directory: d.path, ClusterID: d.options.ClusterID, Logger: d.options.Logger})
+	if err != nil {
+		return err
+	}
+	if d.storeID != 0 && store.ID() != d.storeID {
+		return errors.Join(errors.New("the directory has been emptied; restart the node to register it"), store.Close())
+	}
+	d.store.Store(store)
+	return nil
+}
+
+func (d *disk) isOnline() bool {
+	store := d.store.Load()
+	return store != nil && store.Err() == nil
+}
+
+// findRecord returns the disk's record in the map, or nil. view may be nil.
+func (d *disk) findRecord(view *clustermap.View) *protocol.Disk {
+	if view == nil || d.storeID == 0 {
+		return nil
+	}
+	if id := d.id.Load(); id != 0 {
+		return view.Disk(id)
+	}
+	for _, record := range view.Disks() {
+		if record.StoreId == d.storeID && view.Node(record.NodeId).GetName() == d.options.Node.Name {
+			d.id.Store(record.Id)
+			return record
+		}
+	}
+	return nil
+}
+
+// waitForRecord returns the map once it lists the disk. It returns a nil record
+// when ctx ends or the disk has been removed.
+func (d *disk) waitForRecord(ctx context.Context) (*clustermap.View, *protocol.Disk) {
+	for minEpoch := uint64(1); ; {
+		view, err := d.options.Router.WaitForView(ctx, minEpoch)
+		record := d.findRecord(view)
+		switch {
+		case ctx.Err() != nil || record.GetState() == protocol.State_STATE_REMOVED:
+			return nil, nil
+		case err != nil: // Registration logs the refusal.
+			sleep(ctx, registrationRetryDelay)
+		case record != nil:
+			return view, record
+		default:
+			minEpoch = view.Epoch() + 1
+		}
+	}
+}
+
+// supervise runs the collector and the scrubber while the store works. A store
+// that fails stays offline until the node restarts, unless only its index is corrupt.
+func (d *disk) supervise(ctx context.Context) {
+	for store := d.store.Load(); store != nil; store = d.store.Load() {
+		openedAt := time.Now()
+		storeCtx, cancel := context.WithCancel(ctx)
+		var running sync.WaitGroup
+		running.Go(func() { newCollector(d, store).run(storeCtx) })
+		running.Go(func() { newScrubber(d, store).run(storeCtx) })
+		select {
+		case <-ctx.Done():
+		case <-store.Done():
+		}
+		cancel()
+		running.Wait()
+		if ctx.Err() != nil {
+			return
+		}
+		err := errors.Join(store.Err(), store.Close())
+		d.logger.Error("the disk is offline", "error", err)
+		if !errors.Is(err, segment.ErrIndexCorrupt) || !sleep(ctx, minReopenInterval-time.Since(openedAt)) {
+			return
+		}
+		if err := d.open(); err != nil {
+			d.logger.Error("cannot rebuild the index", "error", err)
+			return
+		}
+		d.logger.Info("the disk is online with a rebuilt index")
+	}
+}
+
+func (d *disk) getStats() segment.Stats {
+	if store := d.store.Load(); store != nil {
+		return store.GetStats()
+	}
+	return segment.Stats{}
+}
+
+func (d *disk) newReport(diskID uint32) *protocol.DiskReport {
+	stats, unconfirmed := d.getStats(), d.backlog.Load()
+	return &protocol.DiskReport{
+		DiskId:                   diskID,
+		IsOffline:                !d.isOnline(),
+		CapacityBytes:            stats.CapacityBytes,
+		FreeBytes:                stats.FreeBytes,
+		StoredBytes:              stats.StoredBytes,
+		FragmentCount:            stats.FragmentCount,
+		UnconfirmedFragmentCount: unconfirmed.fragmentCount,
+		OldestUnconfirmedAgeMs:   uint64(unconfirmed.getOldestAge().Milliseconds()),
+		ReclaimedBytes:           stats.ReclaimedBytes,
+	}
+}

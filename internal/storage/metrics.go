@@ -1,0 +1,39 @@
+package storage
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// registerMetrics exports the disk's state. Values are computed when they are scraped.
+func (d *disk) registerMetrics() {
+	factory := promauto.With(d.options.Registerer)
+	newOptions := func(name, help string) prometheus.Opts {
+		return prometheus.Opts{Name: "cpstore_storage_" + name, Help: help, ConstLabels: prometheus.Labels{"disk": d.path}}
+	}
+	addGauge := func(name, help string, getValue func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts(newOptions(name, help)), getValue)
+	}
+	addCounter := func(name, help string, getValue func() uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts(newOptions(name, help)), func() float64 { return float64(getValue()) })
+	}
+	addGauge("disk_offline", "1 if the disk has failed or could not be opened.", func() float64 {
+		if d.isOnline() {
+			return 0
+		}
+		return 1
+	})
+	addGauge("capacity_bytes", "Size of the disk's file system.", func() float64 { return float64(d.getStats().CapacityBytes) })
+	addGauge("free_bytes", "Space that is left for fragments.", func() float64 { return float64(d.getStats().FreeBytes) })
+	addGauge("stored_bytes", "Data of the stored fragments.", func() float64 { return float64(d.getStats().StoredBytes) })
+	addGauge("fragments", "Stored fragments.", func() float64 { return float64(d.getStats().FragmentCount) })
+	addGauge("unconfirmed_fragments", "Fragments that the collector has asked about without a final verdict.",
+		func() float64 { return float64(d.backlog.Load().fragmentCount) })
+	addGauge("oldest_unconfirmed_fragment_age_seconds", "Time for which the oldest unconfirmed fragment has been known to this process.",
+		func() float64 { return d.backlog.Load().getOldestAge().Seconds() })
+	addCounter("commits_total", "Group commits, each with one sync.", func() uint64 { return d.getStats().CommitCount })
+	addCounter("written_bytes_total", "Bytes appended to segments, headers and padding included.", func() uint64 { return d.getStats().WrittenBytes })
+	addCounter("reclaimed_bytes_total", "Data of deleted fragments that has been returned to the file system.", func() uint64 { return d.getStats().ReclaimedBytes })
+	addCounter("scrubbed_bytes_total", "Data that the scrubber has read.", d.scrubbedBytes.Load)
+	addCounter("corrupt_fragments_total", "Failed verifications by the scrubber.", d.corruptCount.Load)
+}

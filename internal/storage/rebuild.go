@@ -1,0 +1,94 @@
+package storage
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/curlew-genomics/cpstore/internal/checksum"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/routing"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/stripeio"
+)
+
+const (
+	// An active rebuild holds up to one stripe in memory.
+	maxActiveRebuildCount = 8
+	maxQueuedRebuildCount = 256
+	// rebuildTimeout includes the wait for a slot and for repair_bytes_per_second.
+	rebuildTimeout = time.Minute
+)
+
+// rebuilder serves REBUILD_FRAGMENTS. Its rate limit counts the bytes that it stages.
+type rebuilder struct {
+	router    *routing.Router
+	transfer  *stripeio.Transfer
+	admission *admission
+	limiter   *rate.Limiter
+}
+
+func newRebuilder(router *routing.Router) *rebuilder {
+	return &rebuilder{
+		router: router, transfer: stripeio.New(router), limiter: newByteLimiter(),
+		admission: newAdmission("rebuilds", maxActiveRebuildCount, maxQueuedRebuildCount),
+	}
+}
+
+func (r *rebuilder) rebuildFragments(ctx context.Context, _ *rpc.Call, request *protocol.RebuildFragmentsRequest) (rpc.Message, error) {
+	if err := request.Stripe.Validate(); err != nil {
+		return nil, err
+	}
+	if _, err := protocol.ParseAttemptID(request.AttemptId); err != nil {
+		return nil, err
+	}
+	if count := len(request.FragmentIndexes); count == 0 || count > len(request.Stripe.DiskIds) || count != len(request.DiskIds) {
+		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "rebuild has %d fragment indexes and %d disks, expected equal counts from 1 to %d",
+			count, len(request.DiskIds), len(request.Stripe.DiskIds))
+	}
+	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
+	defer cancel()
+	return nil, r.admission.reserveAndRun(ctx, func() error { return r.rebuild(ctx, request) })
+}
+
+func (r *rebuilder) rebuild(ctx context.Context, request *protocol.RebuildFragmentsRequest) error {
+	view, err := r.router.WaitForView(ctx, 1)
+	if err != nil {
+		return err
+	}
+	r.limiter.SetLimit(rate.Limit(view.Settings().RepairBytesPerSecond))
+	indexes, addresses := make([]int, len(request.DiskIds)), make([]string, len(request.DiskIds))
+	for i, diskID := range request.DiskIds {
+		if view.Disk(diskID) == nil {
+			return protocol.Errorf(protocol.Code_STALE_MAP, "disk %d is not in the map at epoch %d", diskID, view.Epoch())
+		}
+		indexes[i], addresses[i] = int(request.FragmentIndexes[i]), view.Node(view.Disk(diskID).NodeId).GetAddress()
+		if err := r.limiter.WaitN(ctx, request.Stripe.FragmentSize()); err != nil {
+			return protocol.Errorf(protocol.Code_OVERLOADED, "rebuild exceeds repair_rate: %v", err)
+		}
+	}
+	fragments, err := r.transfer.ReadFragments(ctx, request.Stripe, indexes)
+	if err != nil {
+		return err
+	}
+	defer stripeio.ReleaseAll(fragments)
+	var writes errgroup.Group
+	for i, fragment := range fragments {
+		writes.Go(func() error {
+			id := protocol.NewFragmentID(protocol.AttemptID(request.AttemptId), indexes[i])
+			seed := checksum.ComputeSeed(protocol.AttemptID(request.Stripe.AttemptId), indexes[i])
+			_, err := r.router.Pool().Call(ctx, addresses[i], rpc.Request{
+				Method: protocol.Method_WRITE_FRAGMENT,
+				Message: &protocol.WriteFragmentRequest{
+					DiskId: request.DiskIds[i], FragmentId: id[:], ChecksumSeed: seed, ChecksumTable: checksum.AppendTable(nil, seed, fragment.Bytes),
+				},
+				Payload: [][]byte{fragment.Bytes},
+				IsBulk:  true,
+			})
+			return err
+		})
+	}
+	return writes.Wait()
+}

@@ -1,0 +1,103 @@
+package storage
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/segment"
+)
+
+const (
+	// Scrubs begin at least this many repair delays apart.
+	scrubPeriodRepairDelays = 100
+	scrubPageSize           = 256
+	// minScrubCostBytes is charged for a smaller fragment, whose cost is the seek.
+	minScrubCostBytes = 16 << 10
+)
+
+// scrubber verifies every fragment of a disk, at scrub_bytes_per_second.
+type scrubber struct {
+	disk    *disk
+	store   *segment.Store
+	limiter *rate.Limiter
+}
+
+func newScrubber(d *disk, store *segment.Store) *scrubber {
+	return &scrubber{disk: d, store: store, limiter: newByteLimiter()}
+}
+
+// newByteLimiter returns a limiter that admits one fragment at a time. The caller sets its rate.
+func newByteLimiter() *rate.Limiter { return rate.NewLimiter(1, protocol.MaxFragmentBytes) }
+
+func (s *scrubber) run(ctx context.Context) {
+	for {
+		view, record := s.disk.waitForRecord(ctx)
+		if record == nil {
+			return
+		}
+		settings, cursor := view.Settings(), s.store.GetProgress().ScrubCursor
+		if len(cursor) > 0 || s.beginIfDue(scrubPeriodRepairDelays*settings.RepairDelay()) {
+			s.limiter.SetLimit(rate.Limit(settings.ScrubBytesPerSecond))
+			err := s.scrubPage(ctx, record.Id, settings.ShardCount, cursor)
+			if err == nil {
+				continue
+			}
+			if ctx.Err() == nil {
+				s.disk.logger.Warn("the scrub is interrupted", "error", err)
+			}
+		}
+		sleep(ctx, settings.RepairDelay())
+	}
+}
+
+// beginIfDue records the start of a scrub if the last one began a period ago, or in the future.
+func (s *scrubber) beginIfDue(period time.Duration) bool {
+	now := s.disk.options.WallClock()
+	if now.Sub(time.UnixMilli(s.store.GetProgress().ScrubStartUnixMs)).Abs() < period {
+		return false
+	}
+	s.store.UpdateProgress(func(progress *segment.Progress) {
+		progress.ScrubStartUnixMs, progress.ScrubCursor = now.UnixMilli(), make([]byte, protocol.FragmentIDSize)
+	})
+	return true
+}
+
+func (s *scrubber) scrubPage(ctx context.Context, diskID, shardCount uint32, cursor []byte) error {
+	ids, next, err := s.store.ScanFragments(cursor, scrubPageSize)
+	if err != nil {
+		return err
+	}
+	for _, id := range ids {
+		size, err := s.store.Verify(id)
+		if code := protocol.GetCode(err); code == protocol.Code_CORRUPT {
+			s.disk.corruptCount.Add(1)
+			s.disk.logger.Error("found a corrupt fragment", "error", err)
+			s.reportFragment(ctx, diskID, id.AttemptID().ShardID(shardCount), id)
+		} else if err != nil && code != protocol.Code_NOT_FOUND {
+			return err
+		}
+		s.disk.scrubbedBytes.Add(uint64(size))
+		if err := s.limiter.WaitN(ctx, max(size, minScrubCostBytes)); err != nil {
+			return err
+		}
+	}
+	s.store.UpdateProgress(func(progress *segment.Progress) { progress.ScrubCursor = next })
+	return nil
+}
+
+// reportFragment is a hint. If it is lost, the shard's audit finds the fragment, which the store has marked.
+func (s *scrubber) reportFragment(ctx context.Context, diskID, shardID uint32, id protocol.FragmentID) {
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	err := s.disk.options.Router.CallGroup(ctx, shardID, rpc.Request{
+		Method:  protocol.Method_REPORT_FRAGMENTS,
+		Message: &protocol.ReportFragmentsRequest{DiskId: diskID, FragmentIds: id[:]},
+	})
+	if err != nil {
+		s.disk.logger.Warn("cannot report a corrupt fragment", "fragment", id.String(), "error", err)
+	}
+}

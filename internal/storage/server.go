@@ -1,0 +1,194 @@
+// Package storage is the storage server: it serves the fragments of several
+// disks, collects those that no object references, and scrubs the rest.
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/curlew-genomics/cpstore/internal/agent"
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/routing"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// registrationRetryDelay follows a refusal by the control leader.
+const registrationRetryDelay = 10 * time.Second
+
+// Options are the dependencies of a Server.
+type Options struct {
+	// Node has the name, address and failure domains to register.
+	Node      *protocol.Node
+	DiskPaths []string
+	FS        filesystem.FS
+	ClusterID string
+	Router    *routing.Router
+	Server    *rpc.Server
+	Agent     *agent.Agent
+	// WallClock schedules scrubs across restarts. It defaults to time.Now.
+	WallClock  func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Server is a running storage server.
+type Server struct {
+	options   Options
+	disks     []*disk
+	rebuilder *rebuilder
+	cancel    context.CancelFunc
+	running   sync.WaitGroup
+}
+
+// Start recovers the disks and serves them; registration continues in the
+// background until ctx ends. A disk that cannot be opened is logged and left
+// offline. Start fails if that is every disk.
+func Start(ctx context.Context, options Options) (*Server, error) {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.WallClock == nil {
+		options.WallClock = time.Now
+	}
+	s := &Server{options: options, rebuilder: newRebuilder(options.Router)}
+	if err := s.openDisks(); err != nil {
+		return nil, err
+	}
+	ctx, s.cancel = context.WithCancel(ctx)
+	for _, d := range s.disks {
+		d.registerMetrics()
+		s.running.Go(func() { d.supervise(ctx) })
+	}
+	s.registerHandlers()
+	s.running.Go(func() { s.register(ctx) })
+	return s, nil
+}
+
+func (s *Server) openDisks() error {
+	paths := s.options.DiskPaths
+	if len(paths) == 0 || len(slices.Compact(slices.Sorted(slices.Values(paths)))) != len(paths) {
+		return fmt.Errorf("disk paths are %q, expected one or more distinct directories", paths)
+	}
+	openErrors := make([]error, len(paths))
+	var opening sync.WaitGroup
+	for i, path := range paths {
+		d := newDisk(&s.options, path)
+		s.disks = append(s.disks, d)
+		opening.Go(func() { openErrors[i] = d.open() })
+	}
+	opening.Wait()
+	if !slices.Contains(openErrors, nil) {
+		return errors.Join(openErrors...)
+	}
+	pathByStoreID := map[uint64]string{}
+	for i, d := range s.disks {
+		if openErrors[i] != nil {
+			d.logger.Error("the disk is offline", "error", openErrors[i])
+			continue
+		}
+		d.storeID = d.store.Load().ID()
+		if original, isCopy := pathByStoreID[d.storeID]; isCopy {
+			return errors.Join(fmt.Errorf("disks %s and %s have the same store ID, so one is a copy of the other", original, d.path), s.closeDisks())
+		}
+		pathByStoreID[d.storeID] = d.path
+	}
+	return nil
+}
+
+func (s *Server) closeDisks() error {
+	var err error
+	for _, d := range s.disks {
+		if store := d.store.Load(); store != nil {
+			err = errors.Join(err, store.Close())
+		}
+	}
+	return err
+}
+
+// Close stops the background work and closes the disks. Later requests fail with DISK_OFFLINE.
+func (s *Server) Close() error {
+	s.cancel()
+	s.running.Wait()
+	return s.closeDisks()
+}
+
+// IsReady reports whether a disk is online and the map, possibly a cached one, lists every disk that is.
+func (s *Server) IsReady() bool {
+	view, isReady := s.options.Router.View(), false
+	for _, d := range s.disks {
+		if d.isOnline() {
+			if d.findRecord(view) == nil {
+				return false
+			}
+			isReady = true
+		}
+	}
+	return isReady
+}
+
+// register announces the node and then starts its heartbeats.
+func (s *Server) register(ctx context.Context) {
+	for {
+		records := make([]*protocol.Disk, len(s.disks))
+		for i, d := range s.disks {
+			stats := d.getStats()
+			records[i] = &protocol.Disk{
+				Path: d.path, StoreId: d.storeID, CapacityBytes: stats.CapacityBytes, FreeBytes: stats.FreeBytes, StoredBytes: stats.StoredBytes,
+			}
+		}
+		response, err := s.options.Agent.Register(ctx, s.options.Node, records)
+		if err == nil {
+			s.options.Agent.StartHeartbeats(response.NodeId, func(heartbeat *protocol.HeartbeatRequest) {
+				for i, diskID := range response.DiskIds[:min(len(response.DiskIds), len(s.disks))] {
+					if diskID != 0 {
+						heartbeat.Disks = append(heartbeat.Disks, s.disks[i].newReport(diskID))
+					}
+				}
+			})
+			return
+		}
+		if ctx.Err() == nil {
+			s.options.Logger.Error("cannot register with the cluster", "error", err)
+		}
+		if !sleep(ctx, registrationRetryDelay) {
+			return
+		}
+	}
+}
+
+// findDisk returns the disk that the map knows as diskID, if it has a store.
+func (s *Server) findDisk(view *clustermap.View, diskID uint32) (*disk, error) {
+	name := s.options.Node.Name
+	if view == nil || view.Disk(diskID) == nil || view.Node(view.Disk(diskID).NodeId).GetName() != name {
+		s.options.Router.PromptRefresh()
+		return nil, protocol.Errorf(protocol.Code_STALE_MAP, "node %s has no disk %d at map epoch %d", name, diskID, view.Epoch())
+	}
+	record := view.Disk(diskID)
+	if record.State == protocol.State_STATE_REMOVED {
+		return nil, protocol.Errorf(protocol.Code_DISK_OFFLINE, "disk %d of node %s has been removed", diskID, name)
+	}
+	for _, d := range s.disks {
+		if d.storeID != 0 && d.storeID == record.StoreId {
+			return d, nil
+		}
+	}
+	return nil, protocol.Errorf(protocol.Code_DISK_OFFLINE, "disk %d of node %s has been replaced or could not be opened", diskID, name)
+}
+
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

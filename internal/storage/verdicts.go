@@ -1,0 +1,101 @@
+package storage
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/routing"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// metadataTimeout bounds one exchange with the shards, retries included.
+const metadataTimeout = 10 * time.Second
+
+// answer is a shard leader's verdict on a fragment.
+type answer struct {
+	id      protocol.FragmentID
+	verdict protocol.Verdict
+}
+
+// verdictQuery is the state of one fetchVerdicts call.
+type verdictQuery struct {
+	router     *routing.Router
+	diskID     uint32
+	shardCount uint32
+	deliver    func([]answer)
+
+	mutex      sync.Mutex
+	unanswered map[uint32][]protocol.FragmentID
+}
+
+// fetchVerdicts asks about fragments of a disk, in one batch per metadata
+// server. It passes each answer to deliver once, concurrently and as soon as it
+// arrives, and returns an error if any is missing. The router must have a map.
+func fetchVerdicts(ctx context.Context, router *routing.Router, diskID uint32, ids []protocol.FragmentID, deliver func([]answer)) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	query := verdictQuery{router: router, diskID: diskID, shardCount: router.View().Settings().ShardCount, deliver: deliver}
+	query.unanswered = groupByShard(ids, query.shardCount)
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	return router.CallShards(ctx, slices.Sorted(maps.Keys(query.unanswered)), query.askServer)
+}
+
+func groupByShard(ids []protocol.FragmentID, shardCount uint32) map[uint32][]protocol.FragmentID {
+	groups := map[uint32][]protocol.FragmentID{}
+	for _, id := range ids {
+		shardID := id.AttemptID().ShardID(shardCount)
+		groups[shardID] = append(groups[shardID], id)
+	}
+	return groups
+}
+
+// askServer asks until each of shardIDs has been answered or redirected.
+func (q *verdictQuery) askServer(ctx context.Context, address string, shardIDs []uint32) ([]*protocol.Redirect, error) {
+	var redirects []*protocol.Redirect
+	isRedirected := map[uint32]bool{}
+	for {
+		var ids []protocol.FragmentID
+		q.mutex.Lock()
+		for _, shardID := range shardIDs {
+			if remaining := q.unanswered[shardID]; !isRedirected[shardID] {
+				ids = append(ids, remaining[:min(len(remaining), protocol.MaxBatchFragments-len(ids))]...)
+			}
+		}
+		q.mutex.Unlock()
+		if len(ids) == 0 {
+			return redirects, nil
+		}
+		var response protocol.GetVerdictsResponse
+		_, err := q.router.Pool().Call(ctx, address, rpc.Request{
+			Method:   protocol.Method_GET_VERDICTS,
+			Message:  &protocol.GetVerdictsRequest{DiskId: q.diskID, FragmentIds: protocol.EncodeFragmentIDs(ids)},
+			Response: &response,
+		})
+		if err != nil {
+			return nil, err
+		}
+		if len(response.Verdicts) != len(ids) {
+			return nil, protocol.Errorf(protocol.Code_INTERNAL, "%s returned %d verdicts for %d fragments", address, len(response.Verdicts), len(ids))
+		}
+		redirects = append(redirects, response.Redirects...)
+		for _, redirect := range response.Redirects {
+			isRedirected[redirect.ShardId] = true
+		}
+		answers := make([]answer, 0, len(ids))
+		q.mutex.Lock()
+		for i, id := range ids {
+			if shardID := id.AttemptID().ShardID(q.shardCount); !isRedirected[shardID] {
+				q.unanswered[shardID] = q.unanswered[shardID][1:]
+				answers = append(answers, answer{id, protocol.Verdict(response.Verdicts[i])})
+			}
+		}
+		q.mutex.Unlock()
+		q.deliver(answers)
+	}
+}
