@@ -23,10 +23,11 @@ const (
 )
 
 func (r *Router) watchMap() {
-	retryDelay := minWatchRetryDelay
+	retryDelay, lastAddress := minWatchRetryDelay, ""
 	for r.ctx.Err() == nil {
 		startTime, view := time.Now(), r.view.Load()
-		err := r.pollMap(view)
+		var err error
+		lastAddress, err = r.pollMap(view, lastAddress)
 		r.setWatchError(err)
 		if r.view.Load() != view || err == nil && time.Since(startTime) >= watchWait/2 {
 			retryDelay = minWatchRetryDelay
@@ -53,8 +54,9 @@ func (r *Router) setWatchError(err error) {
 	r.broadcastLocked()
 }
 
-// listWatchAddresses returns the metadata servers in random order, the responsive ones first.
-func (r *Router) listWatchAddresses(view *clustermap.View) []string {
+// listWatchAddresses returns the metadata servers in random order, except that the unresponsive ones
+// and lastAddress, whose map may be stale, come last.
+func (r *Router) listWatchAddresses(view *clustermap.View, lastAddress string) []string {
 	addresses := slices.Clone(r.options.MetadataAddresses)
 	if view != nil {
 		for _, node := range view.Nodes() {
@@ -63,20 +65,23 @@ func (r *Router) listWatchAddresses(view *clustermap.View) []string {
 			}
 		}
 	}
-	var responsive, unresponsive []string
+	var preferred, others []string
 	for _, index := range rand.Perm(len(addresses)) {
-		if address := addresses[index]; r.pool.IsResponsive(address) {
-			responsive = append(responsive, address)
+		if address := addresses[index]; address != lastAddress && r.pool.IsResponsive(address) {
+			preferred = append(preferred, address)
+		} else if address == lastAddress {
+			others = slices.Insert(others, 0, address)
 		} else {
-			unresponsive = append(unresponsive, address)
+			others = append(others, address)
 		}
 	}
-	return append(responsive, unresponsive...)
+	return append(preferred, others...)
 }
 
-// pollMap long-polls one server after another until one answers. An unresponsive server's request stays open.
-func (r *Router) pollMap(view *clustermap.View) error {
-	addresses := r.listWatchAddresses(view)
+// pollMap long-polls one server after another until one answers, and returns its address.
+// An unresponsive server's request stays open.
+func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, error) {
+	addresses := r.listWatchAddresses(view, lastAddress)
 	ctx, cancel := context.WithTimeout(r.ctx, watchTimeout)
 	defer cancel()
 	tries := newTrySet(r.pool)
@@ -88,7 +93,7 @@ func (r *Router) pollMap(view *clustermap.View) error {
 		for _, ended := range tries.takeEnded() {
 			err := r.installAnswer(ended)
 			if err == nil {
-				return nil
+				return ended.address, nil
 			}
 			if lastError = err; protocol.GetCode(err) == protocol.Code_UNAUTHENTICATED {
 				refusals = append(refusals, err)
@@ -97,9 +102,9 @@ func (r *Router) pollMap(view *clustermap.View) error {
 		isExhausted := nextIndex == len(addresses) && len(tries.open) == 0
 		switch {
 		case len(refusals) > len(addresses)/2 || isExhausted && len(refusals) > 0:
-			return refusals[0]
+			return "", refusals[0]
 		case isExhausted:
-			return lastError
+			return "", lastError
 		case nextIndex < len(addresses) && (isHedgeDue || !tries.hasResponsiveServer()):
 			tries.start(addresses[nextIndex], rpc.Request{Method: protocol.Method_WATCH_MAP, Message: message, IsBackground: true})
 			nextIndex, isHedgeDue = nextIndex+1, false
@@ -114,7 +119,7 @@ func (r *Router) pollMap(view *clustermap.View) error {
 		case <-hedgeTimer:
 			isHedgeDue = true
 		case <-ctx.Done():
-			return protocol.Errorf(protocol.Code_UNAVAILABLE, "no answer to WATCH_MAP within %s", watchTimeout)
+			return "", protocol.Errorf(protocol.Code_UNAVAILABLE, "no answer to WATCH_MAP within %s", watchTimeout)
 		}
 	}
 }

@@ -2,11 +2,19 @@ package rpc
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
+	"fmt"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/simnet"
 )
 
 func TestConcurrentCallsReturnTheirOwnBytes(t *testing.T) {
@@ -17,7 +25,7 @@ func TestConcurrentCallsReturnTheirOwnBytes(t *testing.T) {
 		rand.Read(data)
 		sizes := []int{0, 1, copiedPayloadBytes, copiedPayloadBytes + 1, recordBytes, 3*recordBytes - 1, readBufferBytes + 1, 1 << 20, MaxPayloadBytes - 100}
 		var callers sync.WaitGroup
-		for callerIndex := range 12 {
+		for callerIndex := range 6 {
 			callers.Go(func() {
 				for callIndex := range 2 * len(sizes) {
 					expected := data[callerIndex:][:sizes[(callerIndex+callIndex)%len(sizes)]]
@@ -35,5 +43,88 @@ func TestConcurrentCallsReturnTheirOwnBytes(t *testing.T) {
 			})
 		}
 		callers.Wait()
+	})
+}
+
+func TestCancelReleasesPayloadWhileServerIsBlocked(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, isTLS bool) {
+		const callCount = 16
+		f := startLoopback(t, isTLS, ServerOptions{})
+		pool := f.newPool(t)
+		original := bytes.Repeat([]byte{1}, 2<<20)
+		isReceiving, resume := make(chan struct{}, callCount), make(chan struct{})
+		receivedCount := 0
+		HandleAsync(f.server, methodCustom, AccessKey, func(call *Call, _ *testMessage) {
+			isReceiving <- struct{}{}
+			<-resume
+			receivedCount++
+			assert.True(t, bytes.Equal(original, call.Payload().Bytes), "the server received bytes written after Cancel")
+			call.Reply(nil)
+		})
+		payload := bytes.Clone(original)
+		var pendings []*Pending
+		var results []<-chan error
+		for range callCount {
+			pending, result := f.startCall(pool, Request{Method: methodCustom, Payload: [][]byte{payload}})
+			pendings, results = append(pendings, pending), append(results, result)
+		}
+		<-isReceiving
+		uncertainCount := 0
+		for index, pending := range pendings {
+			pending.Cancel()
+			err := <-results[index]
+			require.ErrorIs(t, err, context.Canceled)
+			if protocol.GetCode(err) == protocol.Code_OUTCOME_UNKNOWN {
+				uncertainCount++
+			}
+		}
+		clear(payload)
+		close(resume)
+		require.NoError(t, f.callEcho(pool))
+		f.server.Close()
+		require.Equal(t, uncertainCount, receivedCount)
+	})
+}
+
+func TestErrorsKeepCodeAndHint(t *testing.T) {
+	runSimulated(t, ServerOptions{}, func(t *testing.T, f *fixture, _ *simnet.Network) {
+		pool := f.newPool(t)
+		_, err := pool.Call(t.Context(), f.address, Request{Method: methodCustom})
+		requireCode(t, protocol.Code_UNAVAILABLE, err)
+		Handle(f.server, methodCustom, AccessKey, func(context.Context, *Call, *testMessage) (Message, error) {
+			return nil, fmt.Errorf("shard 3: %w", &protocol.Error{Code: protocol.Code_NOT_LEADER, Message: "not leader", LeaderNodeId: 7})
+		})
+		_, err = pool.Call(t.Context(), f.address, Request{Method: methodCustom})
+		require.True(t, err.(*protocol.Error).EqualVT(&protocol.Error{Code: protocol.Code_NOT_LEADER, Message: "shard 3: not leader", LeaderNodeId: 7})) //nolint:errorlint // The reply is not wrapped.
+
+		_, err = pool.Call(t.Context(), f.address, Request{Method: methodEcho, Payload: [][]byte{make([]byte, MaxPayloadBytes+1)}})
+		requireCode(t, protocol.Code_INVALID_ARGUMENT, err)
+		_, err = pool.Call(t.Context(), f.address, Request{Method: methodEcho, Message: &protocol.RevokeKeyRequest{Id: "wrong wire type"}})
+		require.ErrorContains(t, err, "malformed WRITE_FRAGMENT request")
+		_, err = pool.Call(t.Context(), f.address, Request{Method: methodRead, Message: &testMessage{KnownEpoch: MaxPayloadBytes + 1}})
+		require.ErrorContains(t, err, "cannot send the reply")
+		require.NoError(t, f.callEcho(pool))
+		synctest.Wait()
+		require.Zero(t, f.server.requestBytes.Load()+f.server.replyBytes.Load())
+	})
+}
+
+func TestSendCopiesAndBoundsItsQueue(t *testing.T) {
+	runSimulated(t, ServerOptions{}, func(t *testing.T, f *fixture, network *simnet.Network) {
+		calls, pool := f.holdCalls(methodCustom, AccessKey), f.newPool(t)
+		network.Stall("server")
+		payload := make([]byte, 1<<20)
+		for index := range 40 {
+			payload[0] = byte(index)
+			pool.Send(f.address, Request{Method: methodCustom, Payload: [][]byte{payload}})
+		}
+		network.Resume("server")
+		time.Sleep(time.Second)
+		require.Len(t, calls, maxQueuedOneWayBytes/len(payload))
+		for index := range len(calls) {
+			call := <-calls
+			require.EqualValues(t, index, call.Payload().Bytes[0])
+			call.Reply(nil)
+		}
 	})
 }

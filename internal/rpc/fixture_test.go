@@ -9,12 +9,14 @@ import (
 	"math/big"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/buffer"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/simnet"
 )
 
 const (
@@ -107,4 +109,52 @@ func requireCode(t testing.TB, expected protocol.Code, err error) {
 	t.Helper()
 	require.Error(t, err)
 	require.Equal(t, expected, protocol.GetCode(err), "error: %v", err)
+}
+
+// runSimulated runs test in virtual time, with the server on host "server" and pools on host "client".
+func runSimulated(t *testing.T, options ServerOptions, test func(t *testing.T, f *fixture, network *simnet.Network)) {
+	synctest.Test(t, func(t *testing.T) {
+		network := simnet.New()
+		f := startFixture(t, network.Host("server"), "server:1", false, options)
+		f.poolOptions.Network = network.Host("client")
+		test(t, f, network)
+	})
+}
+
+func (f *fixture) callEcho(pool *Pool) error {
+	_, err := pool.Call(context.Background(), f.address, Request{Method: methodEcho})
+	return err
+}
+
+// holdCalls registers a method that hands its calls to the test.
+func (f *fixture) holdCalls(method protocol.Method, access Access) <-chan *Call {
+	calls := make(chan *Call, 10_000)
+	HandleAsync(f.server, method, access, func(call *Call, _ *testMessage) { calls <- call })
+	return calls
+}
+
+// startCall returns the channel on which the call's error arrives.
+func (f *fixture) startCall(pool *Pool, request Request) (*Pending, <-chan error) {
+	result := make(chan error, 1)
+	return pool.Start(f.address, request, func(payload *buffer.Buffer, err error) {
+		payload.Release()
+		result <- err
+	}), result
+}
+
+// dialRaw returns an authenticated plain connection without a pool.
+func (f *fixture) dialRaw(t testing.TB) *socket {
+	conn, err := f.poolOptions.Network.Dial(context.Background(), f.address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	socket := newSocket(conn, nil)
+	_, err = runClientHandshake(socket, f.address, &f.poolOptions)
+	require.NoError(t, err)
+	return socket
+}
+
+func encodeFrame(t testing.TB, p prefix, message Message, payload []byte) []byte {
+	var f frame
+	require.NoError(t, f.encode(p, message, [][]byte{payload}, true))
+	return f.head.Bytes
 }
