@@ -1,0 +1,401 @@
+package multiraft
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// sequenceMachine stores each entry under its position in the group's history, and returns that position.
+type sequenceMachine struct {
+	prefix []byte
+	count  uint64
+}
+
+func makeRowKey(prefix []byte, position uint64) []byte {
+	return binary.BigEndian.AppendUint64(slices.Clip(prefix), position)
+}
+
+// readCount returns the number of entries, which row 0 holds.
+func readCount(reader pebble.Reader, prefix []byte) (uint64, error) {
+	value, closer, err := reader.Get(makeRowKey(prefix, 0))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer closer.Close()
+	return binary.BigEndian.Uint64(value), nil
+}
+
+func (m *sequenceMachine) Load(reader pebble.Reader) (err error) {
+	m.count, err = readCount(reader, m.prefix)
+	return err
+}
+
+func (m *sequenceMachine) Apply(batch *pebble.Batch, _ uint64, data []byte) (any, error) {
+	m.count++
+	return m.count, errors.Join(batch.Set(makeRowKey(m.prefix, m.count), data, nil), batch.Set(makeRowKey(m.prefix, 0), makeRowKey(nil, m.count), nil))
+}
+
+func (m *sequenceMachine) Publish() {}
+
+func newSequenceMachine(groupID uint32) StateMachine {
+	return &sequenceMachine{prefix: KeyPrefix(groupID)}
+}
+
+func readHistory(t testing.TB, host *Host, groupID uint32) (history []string) {
+	iterator, err := host.DB().NewIter(&pebble.IterOptions{LowerBound: makeRowKey(KeyPrefix(groupID), 1), UpperBound: getGroupSpan(groupID).End})
+	require.NoError(t, err)
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		history = append(history, string(iterator.Value()))
+	}
+	require.NoError(t, iterator.Close())
+	return history
+}
+
+type testNode struct {
+	id     uint32
+	memory *vfs.MemFS
+	host   atomic.Pointer[Host] // nil while the node is down
+	// onOperation, if set, runs before each file operation and may fail it.
+	onOperation atomic.Pointer[func(errorfs.Op) error]
+}
+
+type networkFaults struct {
+	lossPercent, duplicatePercent int
+	maxJitter                     time.Duration
+	// isBlocked drops the batches for which it returns true.
+	isBlocked func(fromID, toID uint32, batch []byte) bool
+}
+
+// testCluster runs hosts on crashable memory file systems. It must be used inside synctest.
+type testCluster struct {
+	t          *testing.T
+	nodes      []*testNode // node i+1
+	groupCount uint32
+	faults     atomic.Pointer[networkFaults]
+	deliveries sync.WaitGroup
+	sentBytes  atomic.Int64
+
+	mutex sync.Mutex
+	// acknowledged maps each group's positions to the data that was acknowledged there.
+	acknowledged map[uint32]map[uint64]string
+	lastPosition map[uint32]uint64
+}
+
+const networkDelay = time.Millisecond
+
+type testTransport struct {
+	cluster *testCluster
+	fromID  uint32
+}
+
+func (t testTransport) isBlocked(toID uint32, batch []byte) bool {
+	faults := t.cluster.faults.Load()
+	return t.cluster.getHost(t.fromID) == nil || faults.isBlocked != nil && faults.isBlocked(t.fromID, toID, batch)
+}
+
+func (t testTransport) Send(nodeID uint32, batch []byte) {
+	c, faults := t.cluster, t.cluster.faults.Load()
+	c.sentBytes.Add(int64(len(batch)))
+	if t.isBlocked(nodeID, batch) || rand.IntN(100) < faults.lossPercent {
+		return
+	}
+	batch = bytes.Clone(batch)
+	for isDuplicated := true; isDuplicated; isDuplicated = rand.IntN(100) < faults.duplicatePercent {
+		c.deliveries.Go(func() {
+			time.Sleep(networkDelay + rand.N(faults.maxJitter+1))
+			if host := c.getHost(nodeID); host != nil {
+				if err := host.Receive(batch); err != nil {
+					c.t.Errorf("node %d refused a batch: %v", nodeID, err)
+				}
+			}
+		})
+	}
+}
+
+func (t testTransport) SendSnapshotChunk(_ context.Context, nodeID uint32, chunk []byte) error {
+	time.Sleep(networkDelay)
+	host := t.cluster.getHost(nodeID)
+	if host == nil || t.isBlocked(nodeID, chunk) || rand.IntN(100) < t.cluster.faults.Load().lossPercent {
+		return errors.New("unreachable")
+	}
+	return host.ReceiveSnapshotChunk(chunk)
+}
+
+func makeReplicaIDs(sequence uint32, nodeIDs ...uint32) (replicaIDs []uint64) {
+	for _, nodeID := range nodeIDs {
+		replicaIDs = append(replicaIDs, protocol.NewReplicaID(nodeID, sequence))
+	}
+	return replicaIDs
+}
+
+// startCluster starts nodeCount nodes, of which the first voterCount host every group.
+func startCluster(t *testing.T, nodeCount, voterCount int, groupCount uint32) *testCluster {
+	c := &testCluster{t: t, groupCount: groupCount, acknowledged: map[uint32]map[uint64]string{}, lastPosition: map[uint32]uint64{}}
+	c.faults.Store(&networkFaults{})
+	var nodeIDs []uint32
+	for i := range nodeCount {
+		c.nodes = append(c.nodes, &testNode{id: uint32(i + 1), memory: vfs.NewCrashableMem()})
+		nodeIDs = append(nodeIDs, uint32(i+1))
+	}
+	t.Cleanup(c.close)
+	for _, nodeID := range nodeIDs {
+		host, err := c.openHost(nodeID)
+		require.NoError(t, err)
+		var replicas []InitialReplica
+		for groupID := range groupCount {
+			if int(nodeID) <= voterCount {
+				replicas = append(replicas, InitialReplica{groupID, protocol.NewReplicaID(nodeID, 1), makeReplicaIDs(1, nodeIDs[:voterCount]...)})
+			}
+		}
+		require.NoError(t, host.BootstrapGroups(replicas))
+		c.startHost(nodeID, host)
+		time.Sleep(rand.N(tickInterval)) // Real hosts do not tick in phase.
+	}
+	c.waitForLeaders()
+	return c
+}
+
+func (c *testCluster) close() {
+	for _, node := range c.nodes {
+		if host := node.host.Swap(nil); host != nil {
+			require.NoError(c.t, errors.Join(host.Err(), host.Close()))
+		}
+	}
+	c.deliveries.Wait()
+}
+
+func (c *testCluster) getHost(nodeID uint32) *Host { return c.nodes[nodeID-1].host.Load() }
+
+func (c *testCluster) openHost(nodeID uint32) (*Host, error) {
+	node := c.nodes[nodeID-1]
+	fileSystem := errorfs.Wrap(node.memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if onOperation := node.onOperation.Load(); onOperation != nil {
+			return (*onOperation)(operation)
+		}
+		return nil
+	}))
+	sizes := GetSmallSizes()
+	sizes.SegmentBytes, sizes.MaxLogBytes = 8<<10, 64<<10
+	return Open(Options{
+		FS: fileSystem, Directory: "data/raft", ClusterID: "test", Transport: testTransport{c, nodeID}, NewStateMachine: newSequenceMachine, Sizes: sizes,
+	})
+}
+
+func (c *testCluster) startHost(nodeID uint32, host *Host) {
+	c.nodes[nodeID-1].host.Store(host)
+	host.Start(nodeID)
+}
+
+func (c *testCluster) restart(nodeID uint32) *Host {
+	host, err := c.openHost(nodeID)
+	require.NoError(c.t, err)
+	c.startHost(nodeID, host)
+	return host
+}
+
+func cloneAfterCrash(memory *vfs.MemFS) *vfs.MemFS {
+	return memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rand.IntN(3), RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
+}
+
+// crash cuts the power of nodes. Each keeps none, some or all of its unsynced data.
+func (c *testCluster) crash(nodeIDs ...uint32) {
+	var hosts []*Host
+	for _, nodeID := range nodeIDs {
+		hosts = append(hosts, c.nodes[nodeID-1].host.Swap(nil))
+	}
+	for _, nodeID := range nodeIDs {
+		c.nodes[nodeID-1].memory = cloneAfterCrash(c.nodes[nodeID-1].memory)
+	}
+	for _, host := range hosts {
+		require.NoError(c.t, errors.Join(host.Err(), host.Close()))
+	}
+}
+
+func (c *testCluster) isolate(nodeID uint32) {
+	c.faults.Store(&networkFaults{isBlocked: func(fromID, toID uint32, _ []byte) bool { return fromID == nodeID || toID == nodeID }})
+}
+
+func (c *testCluster) heal() { c.faults.Store(&networkFaults{}) }
+
+// waitUntil returns how much simulated time passed before isMet returned true.
+func (c *testCluster) waitUntil(description string, isMet func() bool) time.Duration {
+	c.t.Helper()
+	startTime := time.Now()
+	for !isMet() {
+		if time.Since(startTime) > time.Minute {
+			for _, node := range c.nodes {
+				if host := node.host.Load(); host != nil {
+					c.t.Logf("node %d: error %v, groups %+v", node.id, host.Err(), host.ListGroups())
+				}
+			}
+			require.FailNow(c.t, "timed out waiting until "+description)
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+	return time.Since(startTime)
+}
+
+// findLeader returns the node that leads a group in the highest term, or 0.
+func (c *testCluster) findLeader(groupID uint32) (nodeID uint32) {
+	var term uint64
+	for _, node := range c.nodes {
+		if host := node.host.Load(); host != nil {
+			if status, _ := host.GetStatus(groupID); status.IsLeader && status.Term > term {
+				nodeID, term = node.id, status.Term
+			}
+		}
+	}
+	return nodeID
+}
+
+func (c *testCluster) waitForEachGroup(description string, isMet func(groupID uint32) bool) time.Duration {
+	c.t.Helper()
+	return c.waitUntil(description, func() bool {
+		for groupID := range c.groupCount {
+			if !isMet(groupID) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func (c *testCluster) waitForLeaders(excludedIDs ...uint32) time.Duration {
+	c.t.Helper()
+	return c.waitForEachGroup("every group has a leader", func(groupID uint32) bool {
+		nodeID := c.findLeader(groupID)
+		return nodeID != 0 && !slices.Contains(excludedIDs, nodeID)
+	})
+}
+
+func (c *testCluster) moveLeaders(nodeID uint32) {
+	c.waitUntil("the leaders have moved", func() bool {
+		hasMoved := true
+		for groupID := range c.groupCount {
+			if leaderID := c.findLeader(groupID); leaderID != nodeID {
+				if hasMoved = false; leaderID != 0 {
+					c.getHost(leaderID).TransferLeadership(groupID, nodeID)
+				}
+			}
+		}
+		return hasMoved
+	})
+}
+
+// propose makes one attempt at host, and records an acknowledgement.
+func (c *testCluster) propose(host *Host, groupID uint32, size int) error {
+	data := fmt.Sprintf("%016x%*s", rand.Uint64(), size, "")
+	result, err := host.ProposeAndWait(context.Background(), groupID, []byte(data))
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	position := result.(uint64)
+	if c.acknowledged[groupID] == nil {
+		c.acknowledged[groupID] = map[uint64]string{}
+	}
+	if _, isTaken := c.acknowledged[groupID][position]; isTaken {
+		c.t.Errorf("group %d acknowledged position %d twice", groupID, position)
+	}
+	c.acknowledged[groupID][position], c.lastPosition[groupID] = data, max(c.lastPosition[groupID], position)
+	return nil
+}
+
+// read makes one attempt at host, and fails the test if the read is stale.
+func (c *testCluster) read(host *Host, groupID uint32) error {
+	c.mutex.Lock()
+	expectedCount := c.lastPosition[groupID]
+	c.mutex.Unlock()
+	completed := make(chan error, 1)
+	host.ConfirmRead(groupID, func(err error) {
+		if err == nil {
+			if count, err := readCount(host.DB(), KeyPrefix(groupID)); err != nil || count < expectedCount {
+				c.t.Errorf("read of group %d returned count %d and error %v, expected at least %d", groupID, count, err, expectedCount)
+			}
+		}
+		completed <- err
+	})
+	return <-completed
+}
+
+// commitEntries commits count entries in every group, and retries after errors.
+func (c *testCluster) commitEntries(count, size int) {
+	c.t.Helper()
+	for groupID := range c.groupCount {
+		for range count {
+			c.waitUntil("a proposal succeeds", func() bool {
+				nodeID := c.findLeader(groupID)
+				return nodeID != 0 && c.propose(c.getHost(nodeID), groupID, size) == nil
+			})
+		}
+	}
+}
+
+// requireConvergence checks that the nodes reach one history, which holds every acknowledged entry.
+func (c *testCluster) requireConvergence(nodeIDs ...uint32) {
+	c.t.Helper()
+	c.commitEntries(1, 0)
+	for groupID := range c.groupCount {
+		var expected []string
+		for _, nodeID := range nodeIDs {
+			c.waitUntil("the replica has caught up", func() bool {
+				count, err := readCount(c.getHost(nodeID).DB(), KeyPrefix(groupID))
+				return err == nil && count >= c.lastPosition[groupID]
+			})
+			history := readHistory(c.t, c.getHost(nodeID), groupID)
+			if expected == nil {
+				expected = history
+			}
+			require.True(c.t, slices.Equal(expected, history), "node %d has a different history of group %d", nodeID, groupID)
+		}
+		for position, data := range c.acknowledged[groupID] {
+			require.Equal(c.t, data, expected[position-1], "group %d, position %d", groupID, position)
+		}
+		require.Len(c.t, slices.Compact(slices.Sorted(slices.Values(expected))), len(expected), "an entry was applied twice")
+	}
+}
+
+// setMembership gives every running host the voters, and waits until the leaders have reached them.
+func (c *testCluster) setMembership(epoch uint64, voterIDs []uint64) {
+	c.t.Helper()
+	for _, node := range c.nodes {
+		for groupID := range c.groupCount {
+			if host := node.host.Load(); host != nil {
+				host.SetMembership(groupID, epoch, voterIDs)
+			}
+		}
+	}
+	c.waitForEachGroup("the membership is reached", func(groupID uint32) bool {
+		nodeID := c.findLeader(groupID)
+		if nodeID == 0 {
+			return false
+		}
+		status, _ := c.getHost(nodeID).GetStatus(groupID)
+		return status.ConfigurationEpoch == epoch && slices.Equal(status.ReplicaIDs, slices.Sorted(slices.Values(voterIDs)))
+	})
+}
+
+func (c *testCluster) joinGroups(replicaID uint64) {
+	for groupID := range c.groupCount {
+		require.NoError(c.t, c.getHost(getNodeID(replicaID)).JoinGroup(groupID, replicaID))
+	}
+}

@@ -1,0 +1,152 @@
+package multiraft
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// campaignStaggerTicks separates the campaigns of a group's candidates.
+	campaignStaggerTicks = 2
+	// campaignRetryTicks is the least time that an election gets to complete. It doubles with each attempt.
+	campaignRetryTicks  = 4
+	maxCampaignDoubling = 3
+)
+
+// electionState schedules the campaigns of a replica that knows no leader. Raft's
+// own election timeout is only the fallback.
+type electionState struct {
+	// delayTicks, plus the stagger for the replica's rank, must pass before the next campaign.
+	delayTicks, elapsedTicks int
+	attemptCount             int
+	formerLeaderID           uint64
+	// isPreferred skips the stagger.
+	isPreferred bool
+}
+
+// resetElection gives a starting replica time to hear from a leader. One that
+// voted for itself probably was the leader, and campaigns as soon as it can.
+func (g *group) resetElection() {
+	g.election = electionState{delayTicks: campaignRetryTicks}
+	if g.log.HardState().Vote == g.ReplicaID || len(g.configuration.replicaIDs) == 1 {
+		g.election = electionState{isPreferred: true}
+	}
+}
+
+// Campaign makes the local replica the first candidate of a group that has no
+// leader. It never blocks.
+func (h *Host) Campaign(groupID uint32) {
+	h.postToGroup(groupID, func(g *group) {
+		if g.leaderID == raft.None && h.nodeID.Load() != 0 && !g.election.isPreferred {
+			g.election = electionState{isPreferred: true}
+			h.loop.tickFollower(g, false)
+		} else if g.leaderID == raft.None {
+			g.election.isPreferred, g.election.delayTicks = true, min(g.election.delayTicks, campaignRetryTicks)
+		}
+	})
+}
+
+// updateRole follows a change of Raft's state, leader, term or vote.
+func (l *eventLoop) updateRole(g *group) {
+	status := g.node.BasicStatus()
+	term := g.log.HardState().Term
+	// A configuration change in the same Ready may already have ended the leadership.
+	isLeader := status.RaftState == raft.StateLeader
+	if g.leadership != nil && (!isLeader || g.leadership.term != term) {
+		g.leadership = nil
+		l.abandonProposals(g, len(g.proposals), "this server lost the leadership")
+	}
+	if isLeader && g.leadership == nil {
+		l.startLeadership(g, term)
+	}
+	if status.Lead != raft.None {
+		g.election = electionState{formerLeaderID: status.Lead}
+	} else if view := g.view.Load(); term != view.term {
+		// An election is under way, which a campaign would interrupt.
+		g.election.elapsedTicks, g.election.delayTicks = 0, max(g.election.delayTicks, campaignRetryTicks)
+	}
+	hasLeaderChanged := g.leaderID != status.Lead
+	g.leaderID = status.Lead
+	l.publishView(g)
+	if hasLeaderChanged && !isLeader {
+		l.host.reads.abandonGroup(g)
+	}
+}
+
+func (l *eventLoop) tickFollower(g *group, havePeersChanged bool) {
+	if g.leaderID != raft.None {
+		p := l.peers[getNodeID(g.leaderID)]
+		if !havePeersChanged || p == nil || !p.hasChanged || p.isLive && !p.hasRestarted {
+			return
+		}
+		l.forgetLeader(g)
+	}
+	isWaitingForDisk := g.log.RequiredCount() > l.log.SyncCount()
+	if !g.configuration.isVoter(g.ReplicaID) || isWaitingForDisk || !l.hasLiveQuorum(g) || l.refusesLeadership() {
+		return
+	}
+	if g.election.elapsedTicks++; g.election.elapsedTicks > g.election.delayTicks+campaignStaggerTicks*l.computeCandidateRank(g) {
+		l.campaign(g)
+	}
+}
+
+// forgetLeader lets g grant pre-votes at once. A live leader's next message undoes it.
+func (l *eventLoop) forgetLeader(g *group) {
+	l.step(g, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+}
+
+// computeCandidateRank orders the live voters. The order rotates with the group
+// ID, which spreads a failed host's groups over the survivors.
+func (l *eventLoop) computeCandidateRank(g *group) int {
+	if g.election.isPreferred {
+		return 0
+	}
+	candidates := slices.DeleteFunc(slices.Clone(g.configuration.voters), func(replicaID uint64) bool {
+		return replicaID != g.ReplicaID && (replicaID == g.election.formerLeaderID || !l.isReplicaLive(g, replicaID))
+	})
+	position := slices.Index(candidates, g.ReplicaID)
+	if position < 0 {
+		return len(candidates)
+	}
+	return (position + int(g.GroupID%uint32(len(candidates)))) % len(candidates)
+}
+
+func (l *eventLoop) campaign(g *group) {
+	delayTicks := campaignRetryTicks << min(g.election.attemptCount, maxCampaignDoubling)
+	g.election.delayTicks, g.election.elapsedTicks = delayTicks+rand.IntN(delayTicks/2), 0
+	g.election.attemptCount++
+	_ = g.node.Campaign() // It cannot fail.
+	l.markDirty(g)
+}
+
+// receivePreVote steps a pre-vote request, and shortens the election where Raft would wait for a timeout.
+func (l *eventLoop) receivePreVote(g *group, m *incomingMessage) {
+	if g.leadership != nil {
+		l.step(g, &m.message)
+		l.stepLocal(g, raftpb.MsgBeat) // The candidate may only have missed a heartbeat.
+		return
+	}
+	isLeaderless := g.leaderID == raft.None
+	if !isLeaderless && m.term > g.log.HardState().Term {
+		// The candidate's timeout can end a tick or two before this host's.
+		p := l.peers[getNodeID(g.leaderID)]
+		if m.from == g.leaderID || p == nil || l.tickCount-p.contact.liveTick > peerTimeoutTicks-3 {
+			l.forgetLeader(g)
+			isLeaderless = true
+		}
+	}
+	l.step(g, &m.message)
+	if !isLeaderless || g.election.attemptCount > 0 {
+		return
+	}
+	lastIndex := g.log.GetLastIndex()
+	lastTerm, _ := g.log.Term(lastIndex) // The last index always has a term.
+	if lastTerm < m.logTerm || lastTerm == m.logTerm && lastIndex <= m.index {
+		g.election.elapsedTicks, g.election.delayTicks = 0, max(g.election.delayTicks, campaignRetryTicks)
+	} else if g.election.delayTicks == 0 && g.configuration.isVoter(g.ReplicaID) && !l.refusesLeadership() {
+		l.campaign(g) // The candidate's log is too short to get this replica's vote.
+	}
+}

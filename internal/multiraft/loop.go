@@ -1,0 +1,346 @@
+package multiraft
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/curlew-genomics/cpstore/internal/multiraft/raftlog"
+)
+
+// eventLoop is the one goroutine that steps all Raft groups. Each iteration ends
+// with at most one batch per peer and one log frame. It never waits for an fsync.
+type eventLoop struct {
+	host        *Host
+	log         *raftlog.Log
+	tickCount   int64
+	events      events
+	dirtyGroups []*group
+	appliers    []*applier
+
+	peers         map[uint32]*peer
+	queuedPeers   []*peer
+	arePeersStale bool
+
+	frames         chan *raftlog.Frame
+	isWriting      bool
+	writeStartTick int64
+	// writingWaiters wait for the frame in flight, unsealedWaiters for the next one.
+	writingWaiters, unsealedWaiters []syncWaiter
+
+	handOverEndTick int64
+	truncation      truncationState
+}
+
+// syncWaiter holds either messages or a caller until a frame is durable.
+type syncWaiter struct {
+	group    *group
+	node     *raft.RawNode // the node that produced messages
+	messages []*raftpb.Message
+	result   chan<- error
+}
+
+func newEventLoop(h *Host, log *raftlog.Log) *eventLoop {
+	return &eventLoop{host: h, log: log, peers: map[uint32]*peer{}, frames: make(chan *raftlog.Frame, 1)}
+}
+
+func (l *eventLoop) run() {
+	if err := l.runUntilStopped(); err != nil {
+		l.host.fail(err)
+	}
+	close(l.frames)
+	l.failRequests()
+}
+
+func (l *eventLoop) runUntilStopped() (err error) {
+	defer recoverPanic(&err)
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for done := l.host.ctx.Done(); ; {
+		isTick := false
+		select {
+		case <-l.host.inbox.wake:
+		case <-ticker.C:
+			isTick = true
+		case <-done:
+			return nil
+		}
+		l.processEvents()
+		if isTick {
+			l.tick()
+		}
+		l.processDirtyGroups()
+		l.startWrite()
+		l.sendQueuedBatches()
+		for _, worker := range l.appliers {
+			worker.submitTasks()
+		}
+	}
+}
+
+func (l *eventLoop) processEvents() {
+	l.host.inbox.swap(&l.events, false)
+	for _, p := range l.events.proposals {
+		p.group.queuedProposals = append(p.group.queuedProposals, p)
+		l.markDirty(p.group)
+	}
+	if frame := l.events.syncedFrame; frame != nil {
+		l.finishWrite(frame)
+	}
+	for _, task := range l.events.appliedTasks {
+		l.finishApply(task)
+	}
+	for _, command := range l.events.commands {
+		command()
+	}
+	groups := *l.host.groups.Load()
+	for _, m := range l.events.messages {
+		if g := groups[m.groupID]; g != nil && g.node != nil && g.ReplicaID == m.to {
+			l.receiveMessage(g, m)
+		}
+	}
+}
+
+// failRequests completes everything that is pending when the loop stops.
+func (l *eventLoop) failRequests() {
+	l.host.inbox.swap(&l.events, true)
+	for _, p := range l.events.proposals {
+		l.host.completeProposal(p, nil, errStopped)
+	}
+	for _, g := range l.dirtyGroups {
+		l.rejectQueuedProposals(g, raft.None)
+	}
+	for _, g := range *l.host.groups.Load() {
+		l.stopNode(g)
+		for _, task := range g.applyTasks {
+			l.host.abandonTask(task, "the Raft host stopped")
+		}
+	}
+	for _, worker := range l.appliers {
+		worker.stop()
+	}
+	l.host.reads.stop()
+}
+
+func (l *eventLoop) receiveMessage(g *group, m *incomingMessage) {
+	switch m.messageType {
+	case raftpb.MsgApp:
+		isBacklogged := l.log.UnsealedBytes() > maxUnsealedBytes || g.log.HardState().Commit > g.dispatchedIndex+maxUnappliedEntryCount
+		if isBacklogged && len(m.message.Entries) > 0 {
+			// Without its entries the message still carries the commit index. The leader sends them again.
+			m.message.Entries = nil
+			l.host.metrics.drops.Inc()
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if g.leadership != nil {
+			g.leadership.responseTicks[m.from] = l.tickCount
+			g.leadership.sendsEmptyAppends = g.leadership.sendsEmptyAppends || m.messageType == raftpb.MsgHeartbeatResp
+		}
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if !g.configuration.isInitialized() {
+			return
+		}
+		if m.messageType == raftpb.MsgPreVote {
+			l.receivePreVote(g, m)
+			return
+		}
+	}
+	l.step(g, &m.message)
+}
+
+func (l *eventLoop) step(g *group, message *raftpb.Message) {
+	_ = g.node.Step(message) // The only possible error is a response from a replica that was removed.
+	l.markDirty(g)
+}
+
+// stepLocal triggers one of Raft's timer actions now.
+func (l *eventLoop) stepLocal(g *group, messageType raftpb.MessageType) {
+	l.step(g, &raftpb.Message{Type: &messageType, From: new(raft.LocalApplyThread)})
+}
+
+func (l *eventLoop) markDirty(g *group) {
+	if !g.isDirty {
+		g.isDirty = true
+		l.dirtyGroups = append(l.dirtyGroups, g)
+	}
+}
+
+func (l *eventLoop) processDirtyGroups() {
+	if l.host.nodeID.Load() == 0 {
+		return
+	}
+	// Processing a group can mark it dirty again.
+	for i := 0; i < len(l.dirtyGroups); i++ {
+		g := l.dirtyGroups[i]
+		g.isDirty = false
+		if g.node == nil {
+			l.rejectQueuedProposals(g, raft.None)
+			continue
+		}
+		if isProposing := l.proposeQueued(g); isProposing || g.node.HasReady() {
+			l.processReady(g, isProposing)
+		}
+	}
+	l.dirtyGroups = resetSlice(l.dirtyGroups)
+}
+
+func (l *eventLoop) processReady(g *group, isProposing bool) {
+	ready := g.node.Ready()
+	previous := g.log.HardState()
+	hardState := previous
+	if ready.HardState != nil {
+		hardState = raftlog.HardState{Term: ready.GetTerm(), Vote: ready.GetVote(), Commit: ready.GetCommit()}
+	}
+	g.log.Save(hardState, ready.Entries)
+	if isProposing {
+		g.recordProposals(hardState.Term)
+	}
+	if len(ready.CommittedEntries) > 0 {
+		l.dispatchEntries(g, ready.CommittedEntries, ready.Messages[len(ready.Messages)-1].Responses[0])
+	}
+	if ready.SoftState != nil || hardState.Term != previous.Term || hardState.Vote != previous.Vote {
+		l.updateRole(g)
+	}
+	for _, message := range ready.Messages {
+		l.routeMessage(g, message)
+	}
+	if g.leadership != nil {
+		g.leadership.sendsEmptyAppends = false
+	}
+}
+
+func (l *eventLoop) routeMessage(g *group, message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgStorageApply:
+	case raftpb.MsgStorageAppend:
+		if len(message.Responses) > 0 {
+			l.runAfterSync(g.log.RequiredCount(), syncWaiter{group: g, node: g.node, messages: message.Responses})
+		}
+	case raftpb.MsgVote:
+		// A candidate that won before its term was durable could lead that term twice.
+		l.runAfterSync(g.log.RequiredCount(), syncWaiter{group: g, node: g.node, messages: []*raftpb.Message{message}})
+	case raftpb.MsgSnap:
+		l.startSnapshot(g, message)
+	case raftpb.MsgApp:
+		// An append that only announces a commit index is dropped: the next append or
+		// heartbeat carries the index. One that follows a heartbeat response detects loss.
+		if len(message.Entries) > 0 || g.leadership != nil && g.leadership.sendsEmptyAppends {
+			l.sendMessage(g, message)
+		}
+	default:
+		l.sendMessage(g, message)
+	}
+}
+
+// runAfterSync releases waiter once the log's sync count reaches requiredCount.
+func (l *eventLoop) runAfterSync(requiredCount uint64, waiter syncWaiter) {
+	switch syncCount := l.log.SyncCount(); {
+	case requiredCount <= syncCount:
+		l.releaseWaiter(waiter)
+	case l.isWriting && requiredCount == syncCount+1:
+		l.writingWaiters = append(l.writingWaiters, waiter)
+	default:
+		l.unsealedWaiters = append(l.unsealedWaiters, waiter)
+	}
+}
+
+func (l *eventLoop) releaseWaiter(waiter syncWaiter) {
+	if waiter.result != nil {
+		waiter.result <- nil
+		return
+	}
+	g := waiter.group
+	if g.node != waiter.node {
+		return
+	}
+	for _, message := range waiter.messages {
+		if message.GetTo() == g.ReplicaID {
+			l.step(g, message)
+		} else {
+			l.sendMessage(g, message)
+		}
+	}
+}
+
+// startWrite hands the unsealed records to writeFrames. Before Start it writes only
+// for a waiting caller, so that a rolled-back store keeps its low sync count.
+func (l *eventLoop) startWrite() {
+	if l.isWriting || l.log.UnsealedBytes() == 0 || l.host.nodeID.Load() == 0 && len(l.unsealedWaiters) == 0 {
+		return
+	}
+	l.recordWitnessedCounts()
+	l.isWriting, l.writeStartTick = true, l.tickCount
+	l.writingWaiters, l.unsealedWaiters = l.unsealedWaiters, l.writingWaiters
+	l.frames <- l.log.Seal()
+}
+
+func (l *eventLoop) recordWitnessedCounts() {
+	l.host.peers.mutex.Lock()
+	defer l.host.peers.mutex.Unlock()
+	for storeID, syncCount := range l.host.peers.witnessedCounts {
+		l.log.SetWitnessedCount(storeID, syncCount)
+	}
+}
+
+// writeFrames is the goroutine that writes and syncs the log.
+func (l *eventLoop) writeFrames() {
+	for frame := range l.frames {
+		startTime := time.Now()
+		if err := l.log.Write(frame); err != nil {
+			l.host.fail(err)
+			return
+		}
+		l.host.metrics.syncSeconds.Observe(time.Since(startTime).Seconds())
+		l.host.inbox.add(true, func(e *events) { e.syncedFrame = frame })
+	}
+}
+
+func (l *eventLoop) finishWrite(frame *raftlog.Frame) {
+	l.log.Finish(frame)
+	l.host.syncCount.Store(l.log.SyncCount())
+	l.isWriting = false
+	for _, waiter := range l.writingWaiters {
+		l.releaseWaiter(waiter)
+	}
+	l.writingWaiters = resetSlice(l.writingWaiters)
+}
+
+// writeFinalFrame saves the witnessed counts after all goroutines have exited.
+func (l *eventLoop) writeFinalFrame() error {
+	l.recordWitnessedCounts()
+	if l.log.UnsealedBytes() == 0 {
+		return nil
+	}
+	return l.log.Write(l.log.Seal())
+}
+
+func (l *eventLoop) tick() {
+	if l.host.nodeID.Load() == 0 {
+		return
+	}
+	l.tickCount++
+	l.host.tickCount.Store(l.tickCount)
+	havePeersChanged := l.tickPeers()
+	for _, g := range *l.host.groups.Load() {
+		if g.node == nil {
+			continue
+		}
+		if l.tickCount%ticksPerRaftTick == 0 {
+			g.node.Tick()
+			l.markDirty(g)
+			l.expireProposals(g)
+		}
+		if g.leadership != nil {
+			l.tickLeader(g, havePeersChanged)
+		} else {
+			l.tickFollower(g, havePeersChanged)
+		}
+		l.evictEntries(g)
+	}
+	l.host.reads.tick(l.tickCount)
+	if l.tickCount%ticksPerRaftTick == 0 {
+		l.truncateLog()
+		l.host.discardIdleSnapshots()
+	}
+}

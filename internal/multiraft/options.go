@@ -1,0 +1,129 @@
+package multiraft
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// Timers count ticks of the event loop, so a pause of this process expires none of them.
+const (
+	tickInterval = 50 * time.Millisecond
+	// peerTimeoutTicks of silence make a peer's followers elect new leaders.
+	peerTimeoutTicks = 8
+	// quorumTimeoutTicks without a live quorum of peers make a leader step down.
+	quorumTimeoutTicks = 8
+	// Raft's own timers (500 ms heartbeat, 2 to 4 s election) cover what peer liveness cannot see.
+	ticksPerRaftTick     = 10
+	raftElectionTicks    = 4
+	transferTimeoutTicks = 10
+	// diskTimeoutTicks in one log write make a host hand over its leaderships.
+	diskTimeoutTicks    = 30
+	requestTimeoutTicks = 200
+)
+
+// Limits on memory and queues.
+const (
+	// MaxProposalBytes bounds the data of one proposal.
+	MaxProposalBytes = 4 << 20
+	// MaxBatchBytes bounds what Transport.Send is given.
+	MaxBatchBytes = MaxProposalBytes + 2*targetBatchBytes
+
+	targetBatchBytes        = 256 << 10
+	maxPendingProposalCount = 1 << 16
+	maxPendingProposalBytes = 64 << 20
+	maxPendingReadCount     = 1 << 15
+	maxInboxBytes           = 64 << 20
+	maxUnsealedBytes        = 64 << 20
+	maxCachedEntryBytes     = 64 << 20
+	maxUnappliedEntryCount  = 1 << 16
+)
+
+// Transport connects a host to its peers.
+type Transport interface {
+	// Send delivers batch to the peer's Host.Receive. It never blocks, may drop
+	// the batch, and does not retain it.
+	Send(nodeID uint32, batch []byte)
+	// SendSnapshotChunk returns the result of the peer's Host.ReceiveSnapshotChunk.
+	SendSnapshotChunk(ctx context.Context, nodeID uint32, chunk []byte) error
+}
+
+// Sizes are the memory and disk budgets of a host. A zero field selects its default.
+type Sizes struct {
+	BlockCacheBytes int64 // default 1 GiB, allocated on demand
+	MemTableBytes   int64 // default 64 MiB
+	SegmentBytes    int64 // default 4 MiB
+	// MaxLogBytes bounds the log that is retained for lagging replicas; default 1 GiB.
+	MaxLogBytes int64
+}
+
+// GetSmallSizes returns budgets for simulated clusters.
+func GetSmallSizes() Sizes {
+	return Sizes{BlockCacheBytes: 8 << 20, MemTableBytes: 1 << 20, SegmentBytes: 64 << 10, MaxLogBytes: 4 << 20}
+}
+
+// Options configure Open.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	ClusterID string
+	Transport Transport
+	// NewStateMachine is called by Open, BootstrapGroup and JoinGroup, once per replica.
+	NewStateMachine func(groupID uint32) StateMachine
+	// OnLeaderChange, if set, is called when GroupStatus.IsLeader changes. It runs
+	// on the event loop, so it may call only the Host methods that never block.
+	OnLeaderChange func(groupID uint32, isLeader bool)
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
+	Sizes          Sizes
+}
+
+func (o *Options) setDefaults() {
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.Sizes.BlockCacheBytes = cmp.Or(o.Sizes.BlockCacheBytes, 1<<30)
+	o.Sizes.MemTableBytes = cmp.Or(o.Sizes.MemTableBytes, 64<<20)
+	o.Sizes.SegmentBytes = cmp.Or(o.Sizes.SegmentBytes, 4<<20)
+	o.Sizes.MaxLogBytes = cmp.Or(o.Sizes.MaxLogBytes, 1<<30)
+	if o.OnLeaderChange == nil {
+		o.OnLeaderChange = func(uint32, bool) {}
+	}
+}
+
+type metrics struct {
+	syncSeconds                                                 prometheus.Histogram
+	logBytes, ledGroups                                         prometheus.Gauge
+	appliedEntries, elections, readRounds, sentSnapshots, drops prometheus.Counter
+}
+
+func (m *metrics) unregister(registerer prometheus.Registerer) {
+	for _, collector := range []prometheus.Collector{m.syncSeconds, m.logBytes, m.ledGroups, m.appliedEntries, m.elections, m.readRounds, m.sentSnapshots, m.drops} {
+		if registerer != nil {
+			registerer.Unregister(collector)
+		}
+	}
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	const prefix = "cpstore_raft_"
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	return &metrics{
+		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: prefix + "log_sync_seconds", Help: "Duration of one log write and fdatasync.", Buckets: prometheus.ExponentialBuckets(100e-6, 2, 16),
+		}),
+		logBytes:       factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "log_bytes", Help: "Size of the live log segments."}),
+		ledGroups:      factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "led_groups", Help: "Groups that this host leads."}),
+		appliedEntries: newCounter("applied_entries_total", "Entries applied."),
+		elections:      newCounter("elections_won_total", "Elections won, leadership transfers included."),
+		readRounds:     newCounter("read_rounds_total", "Leadership confirmation rounds."),
+		sentSnapshots:  newCounter("sent_snapshots_total", "Snapshots sent and installed."),
+		drops:          newCounter("overload_drops_total", "Incoming batches and appends dropped because a queue was full."),
+	}
+}

@@ -1,0 +1,137 @@
+package multiraft
+
+import (
+	"context"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+var errTooManyProposals = protocol.Errorf(protocol.Code_OVERLOADED,
+	"this server has %d proposals or %d bytes of them pending", maxPendingProposalCount, maxPendingProposalBytes)
+
+type proposal struct {
+	group       *group
+	data        []byte
+	done        func(result any, err error)
+	tick        int64
+	index, term uint64 // set once the proposal is in the log
+}
+
+// Propose replicates data, which must not be empty and must not change until done
+// is called. It never blocks. done is called once, possibly before Propose returns,
+// and must not block. It receives the result of StateMachine.Apply, or a
+// *protocol.Error; only after OUTCOME_UNKNOWN can the entry still be applied.
+func (h *Host) Propose(groupID uint32, data []byte, done func(result any, err error)) {
+	if len(data) == 0 || len(data) > MaxProposalBytes {
+		done(nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "proposal has %d bytes, expected 1 to %d", len(data), MaxProposalBytes))
+		return
+	}
+	g, err := h.getElectedGroup(groupID)
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	p := proposal{group: g, data: data, done: done, tick: h.tickCount.Load()}
+	count, totalBytes := h.pendingProposalCount.Add(1), h.pendingProposalBytes.Add(int64(len(data)))
+	if count > maxPendingProposalCount || totalBytes > maxPendingProposalBytes {
+		h.completeProposal(p, nil, errTooManyProposals)
+	} else if !h.inbox.add(true, func(e *events) { e.proposals = append(e.proposals, p) }) {
+		h.completeProposal(p, nil, errStopped)
+	}
+}
+
+// ProposeAndWait is the blocking form of Propose. If ctx ends first it returns
+// OUTCOME_UNKNOWN, and data must never be modified.
+func (h *Host) ProposeAndWait(ctx context.Context, groupID uint32, data []byte) (any, error) {
+	var result any
+	completed := make(chan error, 1)
+	h.Propose(groupID, data, func(applied any, err error) {
+		result = applied
+		completed <- err
+	})
+	select {
+	case err := <-completed:
+		return result, err
+	case <-ctx.Done():
+		return nil, newOutcomeUnknownError(groupID, context.Cause(ctx).Error())
+	}
+}
+
+func newOutcomeUnknownError(groupID uint32, reason string) error {
+	return protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "proposal to group %d may or may not be applied: %s", groupID, reason)
+}
+
+func (h *Host) completeProposal(p proposal, result any, err error) {
+	h.pendingProposalCount.Add(-1)
+	h.pendingProposalBytes.Add(-int64(len(p.data)))
+	p.done(result, err)
+}
+
+// proposeQueued gives all of g's queued proposals to Raft in one message, and
+// reports whether it accepted any. They are the last entries of the next Ready.
+func (l *eventLoop) proposeQueued(g *group) bool {
+	if len(g.queuedProposals) == 0 {
+		return false
+	}
+	storage, entries := make([]raftpb.Entry, len(g.queuedProposals)), make([]*raftpb.Entry, len(g.queuedProposals))
+	for i, p := range g.queuedProposals {
+		storage[i].Data, entries[i] = p.data, &storage[i]
+	}
+	if g.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &g.ReplicaID, Entries: entries}) == nil {
+		return true
+	}
+	status := g.node.BasicStatus()
+	if status.LeadTransferee != 0 {
+		status.Lead = status.LeadTransferee
+	}
+	l.rejectQueuedProposals(g, status.Lead)
+	return false
+}
+
+// recordProposals notes the indexes that the accepted proposals received.
+func (g *group) recordProposals(term uint64) {
+	firstIndex := g.log.GetLastIndex() + 1 - uint64(len(g.queuedProposals))
+	for i, p := range g.queuedProposals {
+		p.index, p.term = firstIndex+uint64(i), term
+		g.proposals = append(g.proposals, p)
+	}
+	g.queuedProposals = resetSlice(g.queuedProposals)
+}
+
+func (l *eventLoop) rejectQueuedProposals(g *group, leaderID uint64) {
+	for _, p := range g.queuedProposals {
+		l.host.completeProposal(p, nil, newNotLeaderError(g.GroupID, leaderID))
+	}
+	g.queuedProposals = nil
+}
+
+// takeProposals removes the first count proposals that are in the log.
+func (g *group) takeProposals(count int) []proposal {
+	taken := g.proposals[:count:count]
+	if g.proposals = g.proposals[count:]; len(g.proposals) == 0 {
+		g.proposals = nil
+	}
+	return taken
+}
+
+func (l *eventLoop) abandonProposals(g *group, count int, reason string) {
+	for _, p := range g.takeProposals(count) {
+		l.host.completeProposal(p, nil, newOutcomeUnknownError(g.GroupID, reason))
+	}
+}
+
+func (l *eventLoop) expireProposals(g *group) {
+	const reason = "it timed out"
+	count := 0
+	for count < len(g.proposals) && l.tickCount-g.proposals[count].tick > requestTimeoutTicks {
+		count++
+	}
+	l.abandonProposals(g, count, reason)
+	for _, task := range g.applyTasks {
+		if len(task.proposals) > 0 && l.tickCount-task.proposals[0].tick > requestTimeoutTicks {
+			l.host.abandonTask(task, reason)
+		}
+	}
+}

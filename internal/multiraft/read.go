@@ -1,0 +1,213 @@
+package multiraft
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	// maxInlineCallbacks run on the goroutine that released them; more go to the workers.
+	maxInlineCallbacks = 4
+	callbackChunkSize  = 64
+)
+
+var (
+	errTooManyReads = protocol.Errorf(protocol.Code_OVERLOADED, "this server has %d reads pending", maxPendingReadCount)
+	errReadTimeout  = protocol.Errorf(protocol.Code_UNAVAILABLE, "the read timed out at the Raft leader")
+)
+
+// groupReads is a group's part of the readTracker.
+type groupReads struct {
+	// queued have not joined a round yet.
+	queued []func(error)
+	// confirmed wait for the applier.
+	confirmed []*readBatch
+}
+
+// readBatch is the reads of one group in one round.
+type readBatch struct {
+	group     *group
+	callbacks []func(error) // nil once the batch has left its round
+	// view and index were read after every one of the reads had arrived.
+	view        *groupView
+	index       uint64
+	tick        int64
+	confirmedBy []uint64
+}
+
+// completion is the outcome of some reads, to be delivered outside the mutex.
+type completion struct {
+	callback func(error)
+	err      error
+}
+
+// readTracker holds the pending reads. It runs on its callers' goroutines, not on the event loop.
+type readTracker struct {
+	host   *Host
+	chunks chan []completion
+
+	mutex        sync.Mutex
+	isStopped    bool
+	pendingCount int
+	queuedGroups []*group
+	// applyingGroups are the groups whose reads.confirmed is not empty.
+	applyingGroups map[*group]bool
+	completions    []completion
+	confirmation   confirmationState
+}
+
+func (r *readTracker) initialize(h *Host) {
+	r.host, r.applyingGroups = h, map[*group]bool{}
+	r.chunks = make(chan []completion, maxPendingReadCount/maxInlineCallbacks)
+	r.confirmation.initialize()
+}
+
+// ConfirmRead calls done(nil) once the database reflects every entry of the group
+// that any replica had applied before the call, and so every acknowledged proposal.
+// Only the leader confirms reads. It never blocks. done is called once, possibly
+// before ConfirmRead returns; it may read the database but must not block.
+func (h *Host) ConfirmRead(groupID uint32, done func(err error)) {
+	g, err := h.getElectedGroup(groupID)
+	if err != nil {
+		done(err)
+		return
+	}
+	r := &h.reads
+	r.mutex.Lock()
+	switch {
+	case r.isStopped:
+		err = errStopped
+	case r.pendingCount >= maxPendingReadCount:
+		err = errTooManyReads
+	default:
+		r.pendingCount++
+		if len(g.reads.queued) == 0 {
+			r.queuedGroups = append(r.queuedGroups, g)
+		}
+		g.reads.queued = append(g.reads.queued, done)
+		r.startRound()
+	}
+	r.unlockAndDeliver(true)
+	if err != nil {
+		done(err)
+	}
+}
+
+// WaitForRead is the blocking form of ConfirmRead.
+func (h *Host) WaitForRead(ctx context.Context, groupID uint32) error {
+	completed := make(chan error, 1)
+	h.ConfirmRead(groupID, func(err error) { completed <- err })
+	select {
+	case err := <-completed:
+		return err
+	case <-ctx.Done():
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "read of group %d was not confirmed: %v", groupID, context.Cause(ctx))
+	}
+}
+
+// completeLocked schedules the callbacks of batch for unlockAndDeliver.
+func (r *readTracker) completeLocked(batch *readBatch, err error) {
+	for _, callback := range batch.callbacks {
+		r.completions = append(r.completions, completion{callback, err})
+	}
+	batch.callbacks = nil
+}
+
+// awaitApplyLocked takes over a batch whose leadership is confirmed.
+func (r *readTracker) awaitApplyLocked(batch *readBatch) {
+	g := batch.group
+	if g.appliedIndex.Load() >= batch.index {
+		r.completeLocked(batch, nil)
+		return
+	}
+	g.reads.confirmed = append(g.reads.confirmed, &readBatch{group: g, callbacks: batch.callbacks, index: batch.index, tick: batch.tick})
+	r.applyingGroups[g], batch.callbacks = true, nil
+}
+
+// completeConfirmedLocked completes, with err, the confirmed reads of g that match.
+func (r *readTracker) completeConfirmedLocked(g *group, err error, matches func(*readBatch) bool) {
+	g.reads.confirmed = slices.DeleteFunc(g.reads.confirmed, func(batch *readBatch) bool {
+		if matches(batch) {
+			r.completeLocked(batch, err)
+		}
+		return batch.callbacks == nil
+	})
+	if len(g.reads.confirmed) == 0 {
+		delete(r.applyingGroups, g)
+	}
+}
+
+// releaseApplied completes the reads that waited for tasks.
+func (r *readTracker) releaseApplied(tasks []*applyTask) {
+	r.mutex.Lock()
+	for _, task := range tasks {
+		if g := task.group; len(g.reads.confirmed) > 0 {
+			r.completeConfirmedLocked(g, nil, func(batch *readBatch) bool { return batch.index <= g.appliedIndex.Load() })
+		}
+	}
+	r.unlockAndDeliver(true)
+}
+
+// abandonGroup fails the confirmed reads of a group that this host no longer leads.
+// The unconfirmed ones fail with the next response or tick.
+func (r *readTracker) abandonGroup(g *group) {
+	r.mutex.Lock()
+	if len(g.reads.confirmed) > 0 {
+		r.completeConfirmedLocked(g, newNotLeaderError(g.GroupID, g.view.Load().leaderID), func(*readBatch) bool { return true })
+	}
+	r.unlockAndDeliver(false)
+}
+
+func (r *readTracker) tick(tickCount int64) {
+	r.mutex.Lock()
+	r.retryRounds(tickCount)
+	for g := range r.applyingGroups {
+		r.completeConfirmedLocked(g, errReadTimeout, func(batch *readBatch) bool { return tickCount-batch.tick > requestTimeoutTicks })
+	}
+	r.unlockAndDeliver(false)
+}
+
+// stop fails all pending reads. No group may have an elected view any more.
+func (r *readTracker) stop() {
+	r.mutex.Lock()
+	r.isStopped = true
+	r.retryRounds(r.host.tickCount.Load())
+	for g := range r.applyingGroups {
+		r.completeConfirmedLocked(g, errStopped, func(*readBatch) bool { return true })
+	}
+	close(r.chunks)
+	r.unlockAndDeliver(false)
+}
+
+// unlockAndDeliver releases the mutex and has the scheduled callbacks called.
+func (r *readTracker) unlockAndDeliver(mayRunInline bool) {
+	completions := r.completions
+	r.completions = nil
+	for len(completions) > 0 && !r.isStopped && (!mayRunInline || len(completions) > maxInlineCallbacks) && len(r.chunks) < cap(r.chunks) {
+		count := min(len(completions), callbackChunkSize)
+		r.chunks <- completions[:count]
+		completions = completions[count:]
+	}
+	r.pendingCount -= len(completions)
+	r.mutex.Unlock()
+	runCompletions(completions)
+}
+
+func runCompletions(completions []completion) {
+	for _, c := range completions {
+		c.callback(c.err)
+	}
+}
+
+// runCallbacks is a goroutine that delivers chunks of completions.
+func (r *readTracker) runCallbacks() {
+	for chunk := range r.chunks {
+		runCompletions(chunk)
+		r.mutex.Lock()
+		r.pendingCount -= len(chunk)
+		r.mutex.Unlock()
+	}
+}

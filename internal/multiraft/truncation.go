@@ -1,0 +1,131 @@
+package multiraft
+
+import (
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// flushDelay is how long a full segment waits for Pebble before a flush is forced.
+	flushDelay = 20 * time.Second
+	// segmentRetention is how long a full segment is kept for a lagging replica, which then needs a snapshot.
+	segmentRetention = 10 * time.Minute
+)
+
+type truncationState struct {
+	isFlushing bool
+	// flushedBytes is the log's AppendedBytes when the last forced flush began.
+	flushedBytes int64
+}
+
+// getMinMatchIndex returns the last index that all of a leader's counted replicas have.
+func getMinMatchIndex(g *group, isCounted func(replicaID uint64) bool) uint64 {
+	index := uint64(math.MaxUint64)
+	g.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if isCounted(replicaID) {
+			index = min(index, max(progress.Match, progress.PendingSnapshot))
+		}
+	})
+	return index
+}
+
+// evictEntries keeps in memory only the entries that an applier or a live follower still needs.
+func (l *eventLoop) evictEntries(g *group) {
+	if !g.log.HasCachedEntries() {
+		return
+	}
+	index := g.dispatchedIndex
+	if l.log.CachedBytes() > maxCachedEntryBytes {
+		index = math.MaxUint64
+	} else if g.leadership != nil {
+		index = min(index, getMinMatchIndex(g, func(replicaID uint64) bool { return l.isReplicaLive(g, replicaID) }))
+	}
+	g.log.EvictEntries(index)
+}
+
+// isNeededByReplicas reports whether another replica may lack the entry at index.
+// A follower knows no progress, but may become the leader of a replica that is down.
+func (l *eventLoop) isNeededByReplicas(g *group, index uint64) bool {
+	if g.leadership != nil {
+		return getMinMatchIndex(g, func(uint64) bool { return true }) < index
+	}
+	for _, replicaID := range g.configuration.replicaIDs {
+		if !l.isReplicaLive(g, replicaID) {
+			return true
+		}
+	}
+	return false
+}
+
+// truncateLog drops the oldest segments whose entries are all flushed, and forces a flush when one is due.
+func (l *eventLoop) truncateLog() {
+	for l.dropOldestSegment() {
+	}
+	l.host.metrics.logBytes.Set(float64(l.log.LiveBytes()))
+	if l.log.HasExcessSpares() {
+		l.log.RequestFrame()
+	}
+}
+
+func (l *eventLoop) dropOldestSegment() bool {
+	age, isFull := l.log.GetOldestSegmentAge()
+	if !isFull {
+		return false
+	}
+	sizes := l.host.options.Sizes
+	isExpired := age > segmentRetention || l.log.LiveBytes() > sizes.MaxLogBytes
+	canDrop, needsFlush := true, false
+	for _, g := range *l.host.groups.Load() {
+		index := g.log.GetLastIndexInOldestSegment()
+		if firstIndex, _ := g.log.FirstIndex(); index < firstIndex {
+			continue
+		}
+		if commitIndex := g.log.HardState().Commit; index > commitIndex && (isExpired || age > flushDelay) && g.node != nil {
+			// A group without a quorum cannot apply its last entries.
+			if err := g.log.Relocate(commitIndex + 1); err != nil {
+				panic(err)
+			}
+			index = commitIndex
+		}
+		if index > g.flushedIndex {
+			canDrop, needsFlush = false, needsFlush || g.appliedIndex.Load() >= index
+		} else if !isExpired && l.isNeededByReplicas(g, index) {
+			canDrop = false
+		}
+	}
+	if canDrop {
+		l.log.DropOldestSegment()
+	} else if needsFlush && (isExpired || age > flushDelay || l.log.AppendedBytes()-l.truncation.flushedBytes > 2*sizes.MemTableBytes) {
+		l.startFlush()
+	}
+	return canDrop
+}
+
+// startFlush flushes the database in the background, then raises each group's flushedIndex.
+func (l *eventLoop) startFlush() {
+	if l.truncation.isFlushing {
+		return
+	}
+	l.truncation = truncationState{isFlushing: true, flushedBytes: l.log.AppendedBytes()}
+	h := l.host
+	appliedIndexes := map[*group]uint64{}
+	for _, g := range *h.groups.Load() {
+		appliedIndexes[g] = g.appliedIndex.Load()
+	}
+	h.tasks.Go(func() {
+		if err := h.flushDatabase(); err != nil {
+			h.fail(err)
+			return
+		}
+		h.inbox.addCommand(func() {
+			for g, index := range appliedIndexes {
+				g.flushedIndex = max(g.flushedIndex, index)
+			}
+			l.truncation.isFlushing = false
+			l.truncateLog()
+		})
+	})
+}
