@@ -1,0 +1,135 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// generator is one process's part of a run.
+type generator struct {
+	Options
+	ctx    context.Context
+	stores []store
+	// origin anchors the monotonic clock to the wall clock.
+	origin     time.Time
+	roundCount int
+
+	// mu guards workers and the counts and examples in report.
+	mu      sync.Mutex
+	workers []*worker
+	report  *report
+}
+
+// Run performs a benchmark and returns the merged result of all its generators.
+func Run(ctx context.Context, options Options) (*Result, error) {
+	if err := options.Complete(); err != nil {
+		return nil, err
+	}
+	g := &generator{Options: options, ctx: ctx, origin: time.Now(), report: newReport()}
+	defer func() {
+		for _, opened := range g.stores {
+			opened.close()
+		}
+	}()
+	for range g.getShare(g.ClientCount) {
+		opened, err := g.newStore()
+		if err != nil {
+			return nil, err
+		}
+		g.stores = append(g.stores, opened)
+	}
+	if err := g.openBucket(); err != nil {
+		return nil, fmt.Errorf("create bucket %s: %w", g.Bucket, err)
+	}
+	if err := getWorkloads()[g.Workload].run(g); err != nil {
+		return nil, err
+	}
+	g.announcePhase("checking the history")
+	if err := errors.Join(g.resolveWrites(), g.checkHistory(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	reports, err := exchangeWithAll(g, g.report)
+	if err != nil {
+		return nil, err
+	}
+	if !g.KeepsObjects {
+		g.announcePhase("deleting the objects")
+		if err := g.deleteObjects(); err != nil {
+			g.announcePhase(fmt.Sprintf("leaving bucket %s: %v", g.Bucket, err))
+		}
+	}
+	return g.summarize(reports), nil
+}
+
+func (g *generator) announcePhase(name string) {
+	if g.OnPhase != nil {
+		g.OnPhase(name)
+	}
+}
+
+// getTime returns Unix nanoseconds that never step.
+func (g *generator) getTime() int64 { return g.origin.UnixNano() + int64(time.Since(g.origin)) }
+
+func (g *generator) pickStore() store { return g.stores[rand.IntN(len(g.stores))] }
+
+// checkHistory sends the zones of each key to one generator, which checks them.
+func (g *generator) checkHistory() error {
+	partitions := make([][]zone, g.GeneratorCount)
+	for _, recorded := range g.workers {
+		for _, next := range mergeZones(recorded.zones) {
+			index := next.KeyHash % uint64(g.GeneratorCount)
+			partitions[index] = append(partitions[index], next)
+		}
+		recorded.zones = nil
+	}
+	received, err := exchangePartitions(g, partitions)
+	if err != nil {
+		return err
+	}
+	var zones []zone
+	for _, partition := range received {
+		zones = append(zones, partition...)
+	}
+	checkHistory(zones, g.reportViolation)
+	return nil
+}
+
+const maxExampleCount = 5
+
+// reportViolation records a broken promise.
+func (g *generator) reportViolation(err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.report.ViolationCount++; g.report.ViolationCount <= maxExampleCount {
+		g.report.Violations = append(g.report.Violations, err.Error())
+	}
+}
+
+// reportError records a failed operation.
+func (g *generator) reportError(err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.report.ErrorCount++; g.report.ErrorCount <= maxExampleCount {
+		g.report.Errors = append(g.report.Errors, err.Error())
+	}
+}
+
+// addCount adds to a named counter of the result.
+func (g *generator) addCount(name string, count int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.report.Counts[name] += count
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}

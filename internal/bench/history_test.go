@@ -1,0 +1,107 @@
+package bench
+
+import (
+	"bytes"
+	"compress/flate"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func countViolations(zones ...zone) (count int) {
+	checkHistory(zones, func(error) { count++ })
+	return count
+}
+
+func TestHistoryCheckAgreesWithPorcupine(t *testing.T) {
+	type access struct {
+		isWrite bool
+		seed    uint64
+	}
+	register := porcupine.Model{
+		Init: func() any { return uint64(0) },
+		Step: func(state, input, _ any) (bool, any) {
+			current := input.(access)
+			return current.isWrite || state == current.seed, current.seed
+		},
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		var zones []zone
+		var operations []porcupine.Operation
+		writeCount := rapid.IntRange(1, 4).Draw(t, "writeCount")
+		for index := range writeCount + rapid.IntRange(0, 4).Draw(t, "readCount") {
+			start := rapid.Int64Range(1, 20).Draw(t, "start")
+			end := start + rapid.Int64Range(0, 12).Draw(t, "duration")
+			current, newZone := access{isWrite: true, seed: uint64(index + 1)}, newWriteZone
+			if index >= writeCount {
+				current, newZone = access{seed: rapid.Uint64Range(1, uint64(writeCount)).Draw(t, "seed")}, newReadZone
+			}
+			zones = append(zones, newZone(value{Seed: current.seed}, start, end))
+			operations = append(operations, porcupine.Operation{Input: current, Call: start, Return: end})
+		}
+		require.Equal(t, porcupine.CheckOperations(register, operations), countViolations(zones...) == 0)
+	})
+}
+
+func TestHistoryCheckFindsUncommittedReadsAndSecondWinners(t *testing.T) {
+	first := value{Seed: 1}
+	require.Equal(t, 1, countViolations(newReadZone(first, 1, 2)))
+	require.Zero(t, countViolations(newWriteZone(first, 1, unbounded), newWriteZone(value{Seed: 2}, 2, 3), newReadZone(first, 4, 5)))
+	require.Zero(t, countViolations(newWriteZone(first, 1, 2), newSwapZone(first)))
+	require.Equal(t, 1, countViolations(newWriteZone(first, 1, 2), newSwapZone(first), newSwapZone(first)))
+}
+
+func TestVerifierDetectsEveryChange(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		content, err := io.ReadAll(newValue("key", rapid.Int64Range(headerSize+16, 3*pageSize).Draw(t, "size")).newReader())
+		require.NoError(t, err)
+		splitOffset := rapid.IntRange(0, len(content)-1).Draw(t, "splitOffset")
+		verify := func(key string, content []byte) error {
+			var check verifier
+			if _, err := io.Copy(&check, io.MultiReader(bytes.NewReader(content[:splitOffset]), bytes.NewReader(content[splitOffset:]))); err != nil {
+				return err
+			}
+			return check.checkComplete(key)
+		}
+		require.NoError(t, verify("key", content))
+		require.ErrorIs(t, verify("other", content), errWrongContent)
+		require.ErrorIs(t, verify("key", content[:len(content)-1]), errWrongContent)
+		content[rapid.IntRange(0, len(content)-1).Draw(t, "changedOffset")] ^= 1
+		require.ErrorIs(t, verify("key", content), errWrongContent)
+	})
+}
+
+func TestContentIsIncompressible(t *testing.T) {
+	const size = 4 << 20
+	var compressed bytes.Buffer
+	compressor, err := flate.NewWriter(&compressed, flate.BestCompression)
+	require.NoError(t, err)
+	_, err = io.Copy(compressor, newValue("key", size).newReader())
+	require.NoError(t, err)
+	require.NoError(t, compressor.Close())
+	require.GreaterOrEqual(t, compressed.Len(), size)
+}
+
+func TestMergedReportsEqualOneReport(t *testing.T) {
+	var samples []sample
+	for index := range int64(1000) {
+		samples = append(samples, sample{kind: kindGet, start: index * 1e6, end: index*1e6 + (index+1)*1e6, byteCount: 1})
+	}
+	summarize := func(parts ...[]sample) *Result {
+		var reports []*report
+		for _, part := range parts {
+			next := newReport()
+			next.addPhase([][]sample{part}, 0, int64(2*time.Second), cpuUsage{})
+			reports = append(reports, next)
+		}
+		return new(generator).summarize(reports)
+	}
+	whole := summarize(samples)
+	require.Equal(t, whole, summarize(samples[:10], samples[10:]))
+	require.InEpsilon(t, 990, whole.GetP99Ms, 0.01)
+	require.InEpsilon(t, 500, whole.OpsPerSecond, 1e-9)
+}

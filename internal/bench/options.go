@@ -1,0 +1,161 @@
+// Package bench generates load for cpstore or any S3 store, verifies every byte
+// that it reads, and checks that the whole history is linearizable.
+package bench
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/config"
+)
+
+// Options describes one run. Rate and the counts are totals over all generators;
+// a zero Concurrency, KeyCount or Size selects the workload's default.
+type Options struct {
+	Workload string
+	Duration time.Duration
+	// Warmup is load before the measurement. It is verified but not measured.
+	Warmup time.Duration
+	// Rate is operations per second in an open loop; 0 runs a closed loop.
+	Rate float64
+	// Concurrency is the workers of a closed loop, or the limit on operations in flight in an open one.
+	Concurrency int
+	// ClientCount is the number of clients, each with its own connections.
+	ClientCount int
+	KeyCount    int
+	Size        config.ByteCount
+	// Mix weighs the operations of peak and mixed-size.
+	Mix map[string]int
+	// LateCommitDelays makes 0.1% of peak's puts wait about one of these delays before they commit.
+	LateCommitDelays []time.Duration
+	// ReaderPause is how long contention's readers stop after their first bytes.
+	ReaderPause time.Duration
+	// StreamSize adds one object of this size to large.
+	StreamSize config.ByteCount
+	// KeepsObjects skips the final deletion of the objects and the bucket.
+	KeepsObjects bool
+
+	// Generators that share a Bucket and a GeneratorCount form one run.
+	Bucket         string
+	GeneratorIndex int
+	GeneratorCount int
+	// ClockUncertainty bounds the error of each generator's wall clock.
+	ClockUncertainty time.Duration
+
+	// Config reaches the cluster natively. With S3 endpoints, only its CA is used.
+	Config client.Config
+	S3     S3Options
+	// OnPhase, if set, is told when a phase begins.
+	OnPhase func(name string)
+}
+
+// S3Options selects the S3 protocol if Endpoints is not empty.
+type S3Options struct {
+	// Endpoints holds URLs, or HOST:PORT, which uses TLS if Options.Config has a CA.
+	Endpoints                    []string
+	AccessKey, SecretKey, Region string
+}
+
+type workload struct {
+	run                   func(*generator) error
+	concurrency, keyCount int
+	size                  config.ByteCount
+}
+
+const (
+	openLoopConcurrency = 8192
+	maxConcurrency      = 1 << 20
+)
+
+func getWorkloads() map[string]workload {
+	return map[string]workload{
+		"peak":       {run: runPeak, concurrency: 256, keyCount: 20_000, size: 64 << 10},
+		"mixed-size": {run: runMixedSize, concurrency: 256, keyCount: 20_000, size: 64 << 10},
+		"large":      {run: runLarge, concurrency: 8, keyCount: 96, size: 64 << 20},
+		"range":      {run: runRange, concurrency: 128, keyCount: 16, size: 64 << 20},
+		"contention": {run: runContention, concurrency: 500, keyCount: 1, size: 1 << 10},
+		"publish":    {run: runPublish, concurrency: 3000, keyCount: 4, size: 64 << 10},
+	}
+}
+
+// ListWorkloads returns the workload names in order.
+func ListWorkloads() []string { return slices.Sorted(maps.Keys(getWorkloads())) }
+
+// NewBucketName returns a name for a run's bucket.
+func NewBucketName() string { return "bench-" + strings.ToLower(rand.Text()[:12]) }
+
+// Complete fills in the defaults and validates the options.
+func (o *Options) Complete() error {
+	selected, isKnown := getWorkloads()[o.Workload]
+	if !isKnown {
+		return fmt.Errorf("workload is %q, expected one of %s", o.Workload, strings.Join(ListWorkloads(), ", "))
+	}
+	if o.Rate > 0 && o.Workload != "publish" {
+		selected.concurrency = openLoopConcurrency
+	}
+	o.Concurrency, o.KeyCount, o.Size = cmp.Or(o.Concurrency, selected.concurrency), cmp.Or(o.KeyCount, selected.keyCount), cmp.Or(o.Size, selected.size)
+	o.GeneratorCount = cmp.Or(o.GeneratorCount, 1)
+	o.ClientCount = cmp.Or(o.ClientCount, o.GeneratorCount)
+	if len(o.Mix) == 0 {
+		o.Mix = map[string]int{"put": 4, "get": 15}
+	}
+	switch {
+	case o.Duration <= 0 || o.Warmup < 0 || o.Rate < 0 || o.KeyCount < 1 || o.ClockUncertainty < 0:
+		return errors.New("duration and keys must be positive; warmup, rate and clock-uncertainty must not be negative")
+	case o.GeneratorIndex < 0 || o.GeneratorIndex >= o.GeneratorCount:
+		return fmt.Errorf("generator-index is %d, expected 0 to %d", o.GeneratorIndex, o.GeneratorCount-1)
+	case min(o.Concurrency, o.ClientCount) < o.GeneratorCount || max(o.Concurrency, o.ClientCount) > maxConcurrency:
+		return fmt.Errorf("concurrency (%d) and clients (%d) must be between the number of generators (%d) and %d", o.Concurrency, o.ClientCount, o.GeneratorCount, maxConcurrency)
+	case o.Size < headerSize || o.StreamSize != 0 && o.StreamSize < headerSize || max(o.Size, o.StreamSize) > client.MaxObjectBytes:
+		return fmt.Errorf("size and stream-size must be between %d and %d bytes", headerSize, int64(client.MaxObjectBytes))
+	case o.GeneratorCount > 1 && o.Bucket == "":
+		return errors.New("several generators need a common --bucket")
+	case len(o.LateCommitDelays) > 0 && len(o.S3.Endpoints) > 0:
+		return errors.New("S3 has no separate commit, so late-commit-delays cannot be used with s3-endpoints")
+	}
+	if o.Bucket == "" {
+		o.Bucket = NewBucketName()
+	}
+	return validateMix(o.Mix)
+}
+
+// getShare returns this generator's part of a total.
+func (o *Options) getShare(total int) int {
+	return (total + o.GeneratorCount - 1 - o.GeneratorIndex) / o.GeneratorCount
+}
+
+// newStore returns a client with connections of its own.
+func (o *Options) newStore() (store, error) {
+	if len(o.S3.Endpoints) == 0 {
+		native, err := client.New(o.Config)
+		return nativeStore{client: native, bucket: o.Bucket}, err
+	}
+	tlsConfig, err := o.Config.NewTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	defaultScheme := "http://"
+	if tlsConfig != nil {
+		defaultScheme, tlsConfig.ServerName = "https://", ""
+	}
+	var endpoints []*url.URL
+	for _, text := range o.S3.Endpoints {
+		if !strings.Contains(text, "://") {
+			text = defaultScheme + text
+		}
+		endpoint, err := url.Parse(text)
+		if err != nil {
+			return nil, fmt.Errorf("s3-endpoints: %w", err)
+		}
+		endpoints = append(endpoints, endpoint)
+	}
+	return newS3Store(o.S3, endpoints, tlsConfig, o.Bucket), nil
+}

@@ -1,0 +1,183 @@
+package bench
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"testing/iotest"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/buffer"
+	"github.com/curlew-genomics/cpstore/internal/s3/sigv4"
+)
+
+const (
+	s3PollInterval    = 100 * time.Millisecond
+	s3ResponseTimeout = 2 * time.Minute
+	// s3BufferBytes holds the headers and the body of a 64 KiB put, so that it takes one write.
+	s3BufferBytes     = 68 << 10
+	s3CopyBufferBytes = 256 << 10
+)
+
+var errAbandoned = errors.New("abandoned upload")
+
+// s3Store is a minimal S3 client, so that the generator's own cost hides little of the server's. It never retries.
+type s3Store struct {
+	transport *http.Transport
+	signer    *sigv4.Signer
+	endpoints []*url.URL
+	bucket    string
+}
+
+func newS3Store(options S3Options, endpoints []*url.URL, tlsConfig *tls.Config, bucket string) s3Store {
+	return s3Store{
+		transport: &http.Transport{
+			TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: math.MaxInt32, DisableCompression: true,
+			WriteBufferSize: s3BufferBytes, ResponseHeaderTimeout: s3ResponseTimeout,
+		},
+		signer:    sigv4.NewSigner(options.AccessKey, options.SecretKey, options.Region),
+		endpoints: endpoints,
+		bucket:    bucket,
+	}
+}
+
+type s3Request struct {
+	method, key, query string
+	header             http.Header
+	body               io.Reader
+	size               int64
+	// readBody consumes a successful response.
+	readBody func(io.Reader) error
+}
+
+// send returns the response's ETag and length.
+func (s s3Store) send(ctx context.Context, call s3Request) (revision, int64, error) {
+	target := *s.endpoints[rand.IntN(len(s.endpoints))]
+	target.Path, target.RawQuery = "/"+s.bucket, call.query
+	if call.key != "" {
+		target.Path += "/" + call.key
+	}
+	request := &http.Request{Method: call.method, URL: &target, Host: target.Host, Header: call.header, ContentLength: call.size}
+	if request.Header == nil {
+		request.Header = http.Header{}
+	}
+	if call.body != nil {
+		request.Body = io.NopCloser(call.body)
+	}
+	s.signer.Sign(request, sigv4.UnsignedPayload, time.Now())
+	response, err := s.transport.RoundTrip(request.WithContext(ctx))
+	if err != nil {
+		return revision{}, 0, fmt.Errorf("%s %s: %w: %w", call.method, target.Path, client.ErrOutcomeUnknown, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode >= http.StatusMultipleChoices {
+		detail, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)) // The status decides.
+		return revision{}, 0, fmt.Errorf("%s %s: %w: %s %q", call.method, target.Path, classifyStatus(response.StatusCode), response.Status, detail)
+	}
+	if call.readBody != nil {
+		err = call.readBody(response.Body)
+	} else {
+		_, err = io.Copy(io.Discard, response.Body)
+	}
+	return revision{IfETag: response.Header.Get("ETag")}, response.ContentLength, err
+}
+
+func classifyStatus(statusCode int) error {
+	switch {
+	case statusCode == http.StatusNotFound:
+		return client.ErrNotFound
+	case statusCode == http.StatusPreconditionFailed, statusCode == http.StatusConflict:
+		return client.ErrPreconditionFailed
+	case statusCode < http.StatusInternalServerError:
+		return client.ErrInvalidArgument
+	default:
+		return client.ErrOutcomeUnknown
+	}
+}
+
+func (s s3Store) createBucket(ctx context.Context) error {
+	_, _, err := s.send(ctx, s3Request{method: http.MethodPut})
+	return err
+}
+
+func (s s3Store) deleteBucket(ctx context.Context) error { return s.remove(ctx, "") }
+
+func (s s3Store) put(ctx context.Context, key string, content *io.SectionReader, options client.PutOptions) (revision, error) {
+	header := http.Header{}
+	if options.IfETag != "" {
+		header.Set("If-Match", options.IfETag)
+	}
+	if options.IfAbsent {
+		header.Set("If-None-Match", "*")
+	}
+	written, _, err := s.send(ctx, s3Request{method: http.MethodPut, key: key, header: header, body: content, size: content.Size()})
+	return written, err
+}
+
+// abandon breaks the connection before the last byte.
+func (s s3Store) abandon(ctx context.Context, key string, content *io.SectionReader) error {
+	body := io.MultiReader(io.LimitReader(content, content.Size()-1), iotest.ErrReader(errAbandoned))
+	if _, _, err := s.send(ctx, s3Request{method: http.MethodPut, key: key, body: body, size: content.Size()}); !errors.Is(err, errAbandoned) {
+		return err
+	}
+	return nil
+}
+
+func (s s3Store) get(ctx context.Context, key string, byteRange *client.Range, destination io.Writer) (revision, error) {
+	header := http.Header{}
+	if byteRange != nil {
+		header.Set("Range", fmt.Sprintf("bytes=%d-%d", byteRange.Offset, byteRange.Offset+byteRange.Length-1))
+	}
+	current, _, err := s.send(ctx, s3Request{method: http.MethodGet, key: key, header: header, readBody: func(body io.Reader) error {
+		scratch := buffer.Get(s3CopyBufferBytes)
+		defer scratch.Release()
+		_, err := io.CopyBuffer(destination, body, scratch.Bytes)
+		return err
+	}})
+	return current, err
+}
+
+func (s s3Store) stat(ctx context.Context, key string) (int64, error) {
+	_, size, err := s.send(ctx, s3Request{method: http.MethodHead, key: key})
+	return size, err
+}
+
+func (s s3Store) list(ctx context.Context, prefix, startAfter string) ([]string, error) {
+	var page struct {
+		Keys []string `xml:"Contents>Key"`
+	}
+	query := url.Values{"list-type": {"2"}, "max-keys": {"1000"}, "prefix": {prefix}}
+	if startAfter != "" {
+		query.Set("start-after", startAfter)
+	}
+	_, _, err := s.send(ctx, s3Request{method: http.MethodGet, query: query.Encode(), readBody: func(body io.Reader) error {
+		return xml.NewDecoder(body).Decode(&page)
+	}})
+	return page.Keys, err
+}
+
+func (s s3Store) wait(ctx context.Context, key string) error {
+	for {
+		if _, err := s.stat(ctx, key); !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+		if err := sleep(ctx, s3PollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (s s3Store) remove(ctx context.Context, key string) error {
+	_, _, err := s.send(ctx, s3Request{method: http.MethodDelete, key: key})
+	return err
+}
+
+func (s s3Store) close() { s.transport.CloseIdleConnections() }

@@ -1,0 +1,161 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/client"
+)
+
+// slowWriteThreshold selects the writes that may have been retried through a
+// failover. Their outcomes are resolved after the run.
+const slowWriteThreshold = 250 * time.Millisecond
+
+// worker performs verified operations on one goroutine at a time, and records them without locks.
+type worker struct {
+	*generator
+	random *rand.Rand
+	// intendedStart is when the current operation was due; its latency counts from there.
+	intendedStart int64
+	samples       []sample
+	zones         []zone
+	slowWrites    []slowWrite
+}
+
+// slowWrite is a put with the version that it returned, or 0, and its error.
+type slowWrite struct {
+	key     string
+	id      client.WriteID
+	version uint64
+	err     error
+}
+
+func (g *generator) newWorker() *worker {
+	created := &worker{generator: g, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.workers = append(g.workers, created)
+	return created
+}
+
+// record ends the current operation. The worker's next one starts now.
+func (w *worker) record(kind operationKind, byteCount int64, err error) {
+	now := w.getTime()
+	if err != nil {
+		kind, byteCount = kindFailed, 0
+		w.reportError(err)
+	}
+	w.samples = append(w.samples, sample{kind: kind, start: w.intendedStart, end: now, byteCount: byteCount})
+	w.intendedStart = now
+}
+
+// put writes a new value and adds it to the history.
+func (w *worker) put(key string, size int64, condition client.Condition) (value, error) {
+	content, target := newValue(key, size), w.pickStore()
+	options := client.PutOptions{Condition: condition, Identity: client.Identity{WriteID: client.NewWriteID()}}
+	start := w.getTime()
+	written, err := target.put(w.ctx, key, content.newReader(), options)
+	w.addWrite(content, start, err)
+	if _, isNative := target.(nativeStore); isNative && (errors.Is(err, client.ErrOutcomeUnknown) || w.getTime()-start > int64(slowWriteThreshold)) {
+		w.slowWrites = append(w.slowWrites, slowWrite{key: key, id: options.WriteID, version: written.IfVersion, err: err})
+	}
+	return content, err
+}
+
+// addWrite leaves a refused write out of the history, which makes any read of its value a violation.
+func (w *worker) addWrite(content value, start int64, err error) {
+	margin := int64(w.ClockUncertainty)
+	switch {
+	case err == nil:
+		w.zones = append(w.zones, newWriteZone(content, start-margin, w.getTime()+margin))
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		w.zones = append(w.zones, newWriteZone(content, start-margin, unbounded))
+	}
+}
+
+// get reads a key that must exist, verifies it and adds it to the history.
+func (w *worker) get(key string) (value, revision, error) { return w.getWithPause(key, 0) }
+
+// getWithPause is get for a reader that stops for pause after its first bytes.
+func (w *worker) getWithPause(key string, pause time.Duration) (value, revision, error) {
+	var check verifier
+	var destination io.Writer = &check
+	if pause > 0 {
+		destination = &pausingWriter{destination: destination, pause: pause}
+	}
+	start := w.getTime()
+	current, err := w.pickStore().get(w.ctx, key, nil, destination)
+	if err == nil {
+		err = check.checkComplete(key)
+	}
+	if err == nil {
+		margin := int64(w.ClockUncertainty)
+		w.zones = append(w.zones, newReadZone(check.value, start-margin, w.getTime()+margin))
+	}
+	return check.value, current, w.checkReadError(key, err)
+}
+
+// getRange reads and verifies a range of a key that holds content.
+func (w *worker) getRange(key string, content value, byteRange client.Range) error {
+	check := verifier{value: content, hasValue: true, offset: byteRange.Offset}
+	_, err := w.pickStore().get(w.ctx, key, &byteRange, &check)
+	if err == nil && check.offset != byteRange.Offset+byteRange.Length {
+		err = fmt.Errorf("%w: the range %+v ended at offset %d", errWrongContent, byteRange, check.offset)
+	}
+	return w.checkReadError(key, err)
+}
+
+// checkReadError reports the errors that break a promise about a key that must exist, and returns err.
+func (w *worker) checkReadError(key string, err error) error {
+	if errors.Is(err, errWrongContent) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrChecksumMismatch) {
+		w.reportViolation(fmt.Errorf("read %s: %w", key, err))
+	}
+	return err
+}
+
+// checkAbsent reads a key that must not exist.
+func (w *worker) checkAbsent(key string) error {
+	_, err := w.pickStore().stat(w.ctx, key)
+	if err == nil {
+		w.reportViolation(fmt.Errorf("key %s exists, but no write to it committed", key))
+	} else if !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	return nil
+}
+
+type pausingWriter struct {
+	destination io.Writer
+	pause       time.Duration
+}
+
+func (p *pausingWriter) Write(data []byte) (int, error) {
+	time.Sleep(p.pause)
+	p.pause = 0
+	return p.destination.Write(data)
+}
+
+// resolveWrites checks that each slow write has one outcome, which agrees with its reply.
+func (g *generator) resolveWrites() error {
+	var writes []slowWrite
+	for _, recorded := range g.workers {
+		writes = append(writes, recorded.slowWrites...)
+	}
+	g.addCount("resolved_write_count", int64(len(writes)))
+	return g.forEach(len(writes), setupConcurrency, func(_ *worker, index int) error {
+		write := writes[index]
+		outcome, err := g.pickStore().(nativeStore).client.Resolve(g.ctx, g.Bucket, write.key, write.id)
+		switch {
+		case err != nil:
+			g.reportError(err)
+		case errors.Is(write.err, client.ErrOutcomeUnknown):
+			g.addCount("unknown_write_count", 1)
+		case outcome.Version != write.version:
+			g.reportViolation(fmt.Errorf("write %s returned version %d and the error %v, but resolves to %+v", write.id, write.version, write.err, outcome)) //nolint:errorlint // The error may be nil.
+		}
+		return nil
+	})
+}

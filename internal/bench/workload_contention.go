@@ -1,0 +1,59 @@
+package bench
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/curlew-genomics/cpstore/client"
+)
+
+const contentionReaderCount = 16
+
+// runContention has every worker read a key and replace it on condition that it
+// has not changed. Only the winning swaps count as operations.
+func runContention(g *generator) error {
+	size := int64(g.Size)
+	keys := newKeySet("latest/", g.KeyCount, size, size)
+	if err := errors.Join(g.load(keys), g.waitForAll()); err != nil {
+		return err
+	}
+	var readers sync.WaitGroup
+	var isFinished atomic.Bool
+	for range g.getShare(contentionReaderCount) {
+		reader := g.newWorker()
+		readers.Go(func() {
+			for !isFinished.Load() && g.ctx.Err() == nil {
+				if _, _, err := reader.getWithPause(keys.pickKey(), g.ReaderPause); err != nil {
+					g.reportError(err)
+				} else {
+					g.addCount("reader_get_count", 1)
+				}
+			}
+		})
+	}
+	err := g.measure(g.Warmup, g.Duration, func(w *worker) bool {
+		w.swap(keys.pickKey(), size)
+		return true
+	})
+	isFinished.Store(true)
+	readers.Wait()
+	return errors.Join(err, g.waitForAll(), g.readBack(keys))
+}
+
+func (w *worker) swap(key string, size int64) {
+	replaced, condition, err := w.get(key)
+	w.record(kindRacerGet, size, err)
+	if err != nil {
+		return
+	}
+	_, err = w.put(key, size, condition)
+	if errors.Is(err, client.ErrPreconditionFailed) {
+		w.record(kindLostPut, size, nil)
+		return
+	}
+	w.record(kindPut, size, err)
+	if err == nil {
+		w.zones = append(w.zones, newSwapZone(replaced))
+	}
+}
