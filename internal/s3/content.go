@@ -1,0 +1,129 @@
+package s3
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"encoding/hex"
+	"errors"
+	"hash"
+	"io"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/s3/apierror"
+	"github.com/curlew-genomics/cpstore/internal/s3/chunked"
+	"github.com/curlew-genomics/cpstore/internal/s3/digest"
+)
+
+const unknownSize = -1
+
+// sizeLimit is the largest accepted size, and the code for a larger one.
+type sizeLimit struct {
+	bytes int64
+	code  apierror.Code
+}
+
+func (l sizeLimit) check(size int64) error {
+	if size > l.bytes {
+		return l.code.Errorf("the content exceeds the limit of %d bytes", l.bytes)
+	}
+	return nil
+}
+
+// content hashes a request body or a copy source while it streams to the store.
+// Its bytes may be committed only after verify succeeds.
+type content struct {
+	call          *call
+	source        io.Reader
+	size          int64 // as declared, or unknownSize
+	limit         sizeLimit
+	readBytes     int64
+	reservedBytes int64
+	isAtEnd       bool
+
+	pipeline                          digest.Pipeline
+	md5Hash, sha256Hash, checksumHash hash.Hash
+
+	// What the client declared. Empty values are not checked.
+	declaredMD5, declaredSHA256 []byte
+	declared                    checksum
+	// trailer supplies the declared checksum after the last byte.
+	trailer *chunked.Reader
+}
+
+// newContent waits for the memory that staging source needs. The caller must call close.
+func (c *call) newContent(source io.Reader, size int64, limit sizeLimit, declared checksum) (*content, error) {
+	if err := limit.check(size); err != nil {
+		return nil, err
+	}
+	b := &content{call: c, source: source, size: size, limit: limit, declared: declared}
+	b.md5Hash = b.pipeline.Add(md5.New())
+	if declared.algorithm != nil {
+		b.checksumHash = b.pipeline.Add(declared.algorithm.New())
+	}
+	if size == unknownSize {
+		size = limit.bytes
+	}
+	if size > admissionFreeBytes {
+		b.reservedBytes = min(size, maxReservationBytes)
+		ctx, cancel := context.WithTimeout(c.ctx, admissionTimeout)
+		defer cancel()
+		if c.uploadMemory.Acquire(ctx, b.reservedBytes) != nil {
+			return nil, apierror.SlowDown.Errorf("the gateway's upload memory stayed full for %s", admissionTimeout)
+		}
+	}
+	return b, nil
+}
+
+func (b *content) close() {
+	b.pipeline.Close()
+	if b.reservedBytes > 0 {
+		b.call.uploadMemory.Release(b.reservedBytes)
+	}
+}
+
+func (b *content) Read(destination []byte) (int, error) {
+	if b.isAtEnd {
+		return 0, io.EOF
+	}
+	if err := b.call.checkRevocation(); err != nil {
+		return 0, err
+	}
+	count, err := b.source.Read(destination)
+	b.readBytes += int64(count)
+	b.isAtEnd = errors.Is(err, io.EOF)
+	if err := b.limit.check(b.readBytes); err != nil {
+		return 0, err
+	}
+	if b.size != unknownSize && (b.readBytes > b.size || b.isAtEnd && b.readBytes < b.size) {
+		return 0, apierror.IncompleteBody.Errorf("the content does not have the declared length of %d bytes", b.size)
+	}
+	b.pipeline.Write(destination[:count])
+	return count, err
+}
+
+// getStageSize returns the size in the convention of client.PutOptions.
+func (b *content) getStageSize() int64 { return max(b.size, 0) }
+
+// verify checks the fully read content against every declared digest, and returns its ETag and checksum.
+func (b *content) verify() (client.CommitOptions, error) {
+	if !b.isAtEnd {
+		return client.CommitOptions{}, apierror.IncompleteBody.Errorf("the content was not read to its end")
+	}
+	b.pipeline.Close()
+	md5Sum := b.md5Hash.Sum(nil)
+	if b.declaredSHA256 != nil && !bytes.Equal(b.declaredSHA256, b.sha256Hash.Sum(nil)) {
+		return client.CommitOptions{}, apierror.ContentSHA256Mismatch.Errorf("the body does not match x-amz-content-sha256")
+	}
+	if b.declaredMD5 != nil && !bytes.Equal(b.declaredMD5, md5Sum) {
+		return client.CommitOptions{}, apierror.BadDigest.Errorf("the body does not match Content-MD5")
+	}
+	computed := checksum{algorithm: b.declared.algorithm}
+	if computed.algorithm != nil {
+		computed.value = digest.Encode(b.checksumHash.Sum(nil))
+		if b.declared.value != "" && b.declared.value != computed.value || b.trailer != nil && b.trailer.TrailerValue() != computed.value {
+			return client.CommitOptions{}, apierror.BadDigest.Errorf("the body does not match %s", computed.algorithm.Header)
+		}
+	}
+	return client.CommitOptions{ETag: hex.EncodeToString(md5Sum), SystemMetadata: computed.toMetadata()}, b.call.checkRevocation()
+}

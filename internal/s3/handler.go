@@ -1,0 +1,170 @@
+// Package s3 is a stateless S3 front end on package client. docs/s3.md describes its behavior.
+package s3
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/routing"
+	"github.com/curlew-genomics/cpstore/internal/s3/apierror"
+	"github.com/curlew-genomics/cpstore/internal/s3/sigv4"
+)
+
+// DefaultRegion is the region that requests must be signed for when Options.Region is empty.
+const DefaultRegion = "us-east-1"
+
+// Options configures a gateway. Client and Router are required.
+type Options struct {
+	// Client has the node credential, so the gateway enforces the callers' grants itself.
+	Client *client.Client
+	// Router supplies the access keys and their grants.
+	Router *routing.Router
+	Region string
+	// Domain enables virtual-host addressing: the host BUCKET.Domain selects BUCKET.
+	Domain     string
+	WallClock  func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+type gateway struct {
+	Options
+	verifier *sigv4.Verifier
+	// uploadMemory admits large uploads, in bytes.
+	uploadMemory    *semaphore.Weighted
+	requestCount    *prometheus.CounterVec
+	requestDuration *prometheus.HistogramVec
+}
+
+// NewHandler returns the S3 API. It must not be mounted on an http.ServeMux,
+// which would rewrite keys that contain "//" or "..".
+func NewHandler(options Options) http.Handler {
+	options.Region = cmp.Or(options.Region, DefaultRegion)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.WallClock == nil {
+		options.WallClock = time.Now
+	}
+	metrics := promauto.With(options.Registerer)
+	return &gateway{
+		Options:      options,
+		verifier:     sigv4.NewVerifier(options.Region),
+		uploadMemory: semaphore.NewWeighted(uploadMemoryBytes),
+		requestCount: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "cpstore_gateway_requests_total",
+			Help: "S3 requests by operation and HTTP status.",
+		}, []string{"operation", "status"}),
+		requestDuration: metrics.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "cpstore_gateway_request_duration_seconds",
+			Help:    "Duration of S3 requests, including the transfer of their bodies.",
+			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 18),
+		}, []string{"operation"}),
+	}
+}
+
+// call is the state of one request.
+type call struct {
+	*gateway
+	ctx      context.Context
+	request  *http.Request
+	response http.ResponseWriter
+	id       string
+
+	bucket, key string
+	query       url.Values
+	operation   *operation
+
+	authorization *sigv4.Authorization
+	chunkSigner   sigv4.ChunkSigner
+
+	// status is 0 until the response header is written.
+	status int
+}
+
+func (g *gateway) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	startTime := time.Now()
+	c := &call{gateway: g, ctx: request.Context(), request: request, response: response, operation: &unknownOperation,
+		id: strconv.FormatUint(rand.Uint64()|1<<63, 16)}
+	c.setHeader(requestIDHeader, c.id)
+	if request.ContentLength != 0 {
+		// Also bounds net/http's draining of a body that the operation does not read.
+		c.extendReadDeadline()
+	} else if strings.EqualFold(request.Header.Get("Expect"), "100-continue") {
+		// net/http omits it for an empty body, after which botocore misparses the next response.
+		response.WriteHeader(http.StatusContinue)
+	}
+
+	err := c.serve()
+	isInterrupted := err != nil && c.status != 0
+	if err != nil {
+		c.reportError(err)
+	}
+	g.requestCount.WithLabelValues(c.operation.name, strconv.Itoa(c.status)).Inc()
+	g.requestDuration.WithLabelValues(c.operation.name).Observe(time.Since(startTime).Seconds())
+	if isInterrupted {
+		panic(http.ErrAbortHandler) // Closes the connection, so the client cannot take the body for complete.
+	}
+}
+
+func (c *call) serve() error {
+	var err error
+	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
+		return apierror.InvalidURI.Errorf("the query string is malformed")
+	}
+	c.parseResource()
+	if err := c.authenticate(); err != nil {
+		return err
+	}
+	if err := c.selectOperation(); err != nil {
+		return err
+	}
+	if c.bucket != "" {
+		if err := validateResource(c.bucket, c.key); err != nil {
+			return err
+		}
+	} else if c.key != "" {
+		return apierror.InvalidBucketName.Errorf("the bucket name is empty")
+	}
+	if c.operation.permission != "" {
+		if err := c.authorize(c.bucket, c.operation.permission); err != nil {
+			return err
+		}
+	}
+	return c.operation.handle(c)
+}
+
+// parseResource sets bucket and key. The key is opaque: its path is never cleaned.
+func (c *call) parseResource() {
+	path := strings.TrimPrefix(c.request.URL.Path, "/")
+	if c.Domain != "" {
+		host := c.request.Host
+		if name, _, err := net.SplitHostPort(host); err == nil {
+			host = name
+		}
+		if bucket, isVirtualHost := strings.CutSuffix(strings.ToLower(host), "."+strings.ToLower(c.Domain)); isVirtualHost {
+			c.bucket, c.key = bucket, path
+			return
+		}
+	}
+	c.bucket, c.key, _ = strings.Cut(path, "/")
+}
+
+// setHeader keeps the spelling of name: htslib needs "ETag", and boto3 keeps the case of metadata names.
+func (c *call) setHeader(name, value string) { c.response.Header()[name] = []string{value} }
+
+func (c *call) writeHeader(status int) {
+	c.status = status
+	c.response.WriteHeader(status)
+}

@@ -1,0 +1,61 @@
+package s3
+
+import (
+	"time"
+	"unicode/utf8"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/s3/apierror"
+)
+
+// Limits of a connection. docs/s3.md states every limit in this file.
+const (
+	maxConnections    = 8192
+	maxHeaderBytes    = 32 << 10
+	headerTimeout     = 10 * time.Second
+	keepAliveTimeout  = 2 * time.Minute
+	bodyIdleTimeout   = time.Minute
+	writeBlockTimeout = 5 * time.Minute
+	// writeBlockBytes is the unit in which a response is sent. Each block
+	// restarts writeBlockTimeout and rechecks the access key.
+	writeBlockBytes = 512 << 10
+)
+
+// Limits of a request.
+const (
+	maxUserMetadataBytes = 8 << 10
+	maxTagCount          = 10
+	maxTagKeyLength      = 128
+	maxTagValueLength    = 256
+	maxDeleteKeys        = 1000
+	minPartBytes         = 5 << 20
+	maxPartBytes         = 5 << 30
+	maxCopyBytes         = 5 << 30
+	maxSmallXMLBytes     = 64 << 10
+	// maxListXMLBytes applies to DeleteObjects and CompleteMultipartUpload.
+	maxListXMLBytes = 4 << 20
+)
+
+// Admission of request bodies. One above admissionFreeBytes reserves its size,
+// up to maxReservationBytes, from uploadMemoryBytes.
+const (
+	admissionFreeBytes  = 256 << 10
+	maxReservationBytes = 32 << 20
+	uploadMemoryBytes   = 4 << 30
+	admissionTimeout    = 30 * time.Second
+)
+
+// validateResource checks a bucket name and, unless it is empty, a key.
+func validateResource(bucket, key string) error {
+	if err := protocol.ValidateBucketName(bucket); err != nil {
+		return apierror.InvalidBucketName.Errorf("%v", err)
+	}
+	if len(key) > client.MaxKeyBytes {
+		return apierror.KeyTooLong.Errorf("the key has %d bytes, the limit is %d", len(key), client.MaxKeyBytes)
+	}
+	if !utf8.ValidString(key) {
+		return apierror.InvalidURI.Errorf("the key is not valid UTF-8")
+	}
+	return nil
+}
