@@ -24,6 +24,8 @@ type checkpointState struct {
 	StoreID uint64
 	// Position follows the last commit in the index.
 	Position Position
+	// LogNumber is the last delete log in the index.
+	LogNumber uint32
 	// IsRebuilding is set until the index has covered every segment once.
 	IsRebuilding bool
 	Progress     Progress

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,9 @@ type database struct {
 }
 
 func openDatabase(store *Store) (*database, error) {
+	if err := removeWriteAheadLogs(store); err != nil {
+		return nil, err
+	}
 	d := &database{store: store}
 	options := &pebble.Options{
 		FS:                  guardedFS{store.options.FS, d},
@@ -56,6 +60,7 @@ func openDatabase(store *Store) (*database, error) {
 	}
 	// The default scheduler adds a 100 ms ticker, which only a varying concurrency limit needs.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Experimental.FileCacheShards = 1
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	db, err := pebble.Open(store.joinPath(indexDirectory), options)
@@ -65,6 +70,18 @@ func openDatabase(store *Store) (*database, error) {
 	}
 	d.db = db
 	return d, nil
+}
+
+// removeWriteAheadLogs removes the empty logs that Pebble creates despite DisableWAL.
+// pebble.Open would flush them, and it retries a failed flush for ever.
+func removeWriteAheadLogs(store *Store) error {
+	names, err := store.options.FS.List(store.joinPath(indexDirectory))
+	for _, name := range names {
+		if strings.HasSuffix(name, ".log") {
+			err = errors.Join(err, store.options.FS.Remove(store.joinPath(indexDirectory, name)))
+		}
+	}
+	return err
 }
 
 func (d *database) fail(err error) error {

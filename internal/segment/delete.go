@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"fmt"
+
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -120,4 +122,28 @@ func (l *deleteLog) rotate() []uint32 {
 	numbers := l.numbers
 	l.file, l.numbers = nil, nil
 	return numbers
+}
+
+// removeDeleteLogs removes logs that a checkpoint covers. It first records the last of them outside
+// the index, because Pebble takes a corrupt manifest for a torn one and opens at an earlier checkpoint.
+func (s *Store) removeDeleteLogs(numbers []uint32) error {
+	if len(numbers) == 0 {
+		return nil
+	}
+	err := s.index.database.mutate(func() error {
+		return filesystem.ReplaceFile(s.options.FS, s.joinPath(checkpointName), fmt.Appendln(nil, numbers[len(numbers)-1]))
+	})
+	for _, number := range numbers {
+		if err == nil {
+			err = s.options.FS.Remove(s.getFilePath(deletesDirectory, number))
+		}
+	}
+	return err
+}
+
+// readRemovedLogNumber returns what removeDeleteLogs recorded, or 0 if that is missing or malformed.
+func (s *Store) readRemovedLogNumber() (number uint32) {
+	contents, _ := filesystem.ReadFile(s.options.FS, s.joinPath(checkpointName))
+	_, _ = fmt.Sscan(string(contents), &number)
+	return number
 }

@@ -20,6 +20,7 @@ const formatVersion = 1
 const (
 	lockName          = "LOCK"
 	formatName        = "FORMAT"
+	checkpointName    = "CHECKPOINT"
 	ballastName       = "BALLAST"
 	indexDirectory    = "index"
 	discardDirectory  = "index.discarded"

@@ -40,7 +40,8 @@ type maintainer struct {
 	// deletedBytes is the part of garbage that was deleted, not moved.
 	deletedBytes uint64
 	// punchedSegments have holes that may not be durable.
-	punchedSegments map[uint32]struct{}
+	punchedSegments    map[uint32]struct{}
+	hasUnsyncedUnlinks bool
 	// activeSegmentID was being written when sealed segments were last considered for removal.
 	activeSegmentID uint32
 	// deleteCount counts the deletes since the database was last compacted.
@@ -153,10 +154,11 @@ func (m *maintainer) prepareCheckpoint() (write func() error, err error) {
 	if err := m.reclaim(); err != nil {
 		return nil, err
 	}
-	if err := m.syncHoles(); err != nil {
+	if err := m.syncReclamation(); err != nil {
 		return nil, err
 	}
 	frozen, logNumbers := s.index.beginCheckpoint(), m.log.rotate()
+	frozen.state.LogNumber = m.log.lastNumber
 	// Pebble compacts only when more is written, so an emptied index would keep its size.
 	fragmentCount, _ := s.index.getTotals()
 	shouldCompact := m.deleteCount > fragmentCount
@@ -167,10 +169,8 @@ func (m *maintainer) prepareCheckpoint() (write func() error, err error) {
 		if err := s.index.writeCheckpoint(frozen); err != nil {
 			return err
 		}
-		for _, number := range logNumbers {
-			if err := s.options.FS.Remove(s.getFilePath(deletesDirectory, number)); err != nil {
-				return err
-			}
+		if err := s.removeDeleteLogs(logNumbers); err != nil {
+			return err
 		}
 		if shouldCompact {
 			return s.index.database.compact()

@@ -54,7 +54,7 @@ func countPrefix(locations []location, isMatch func(location) bool) int {
 func (m *maintainer) reclaimSegment(segmentID uint32, garbage []location) error {
 	s := m.store
 	if s.index.isRemovable(segmentID) {
-		// Recovery unlinks the segment again if this is not durable.
+		m.hasUnsyncedUnlinks = true
 		err := s.options.FS.Remove(s.getFilePath(segmentsDirectory, segmentID))
 		s.files.drop(segmentID)
 		delete(m.punchedSegments, segmentID)
@@ -114,8 +114,14 @@ func (m *maintainer) punchHoles(segmentID uint32, holes []pageRange) error {
 	})
 }
 
-// syncHoles makes every punched hole durable.
-func (m *maintainer) syncHoles() error {
+// syncReclamation makes every hole and unlink durable. A rebuild would otherwise find deleted fragments.
+func (m *maintainer) syncReclamation() error {
+	if m.hasUnsyncedUnlinks {
+		if err := filesystem.SyncDirectory(m.store.options.FS, m.store.joinPath(segmentsDirectory)); err != nil {
+			return err
+		}
+		m.hasUnsyncedUnlinks = false
+	}
 	for segmentID := range m.punchedSegments {
 		if err := m.store.syncSegment(segmentID); ignoreNotExist(err) != nil {
 			return err

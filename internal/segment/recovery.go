@@ -26,6 +26,11 @@ func (m *maintainer) recoverStore() error {
 	if err != nil {
 		return err
 	}
+	removedLogNumber := s.readRemovedLogNumber()
+	if !x.state.IsRebuilding && x.state.LogNumber < removedLogNumber {
+		return fmt.Errorf("%w: it ends at delete log %d, but log %d has been removed", ErrIndexCorrupt, x.state.LogNumber, removedLogNumber)
+	}
+	m.log.lastNumber = max(x.state.LogNumber, removedLogNumber)
 	// Sealed segments are considered for removal below, not by reclaim.
 	m.activeSegmentID = math.MaxUint32
 	lastSegmentID := x.state.Position.getSegmentID()
@@ -173,7 +178,7 @@ func (m *maintainer) replayDeletes() (lastSegmentID uint32, err error) {
 		return 0, err
 	}
 	for _, number := range m.log.numbers {
-		m.log.lastNumber = number
+		m.log.lastNumber = max(m.log.lastNumber, number)
 		contents, err := readSyncedFile(s.options.FS, s.getFilePath(deletesDirectory, number))
 		if err != nil {
 			return 0, err
