@@ -1,0 +1,124 @@
+package repair
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/time/rate"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/shard"
+)
+
+// Audit rates apply to a whole metadata server.
+const (
+	promptAuditFragmentsPerSecond     = 50_000
+	continuousAuditFragmentsPerSecond = 5_000
+	// maxDirectRepairs is the most damaged stripes in a batch that do not justify a round.
+	maxDirectRepairs = 8
+)
+
+// runPromptAudits audits the disks that may have been rolled back, as soon as they are reachable.
+func (l *leader) runPromptAudits() {
+	// The delay keeps an audit away from the backlog after an election, and merges disks that open together.
+	for waitForSignal(l.ctx, nil, l.topology.Load().getRetryInterval()) {
+		disks := l.takeReachableDisks(l.unauditedDisks)
+		if len(disks) == 0 {
+			waitForSignal(l.ctx, l.auditSignal, l.topology.Load().view.Settings().RepairDelay())
+			continue
+		}
+		unansweredDisks, err := l.auditDisks(disks, l.promptAuditLimiter)
+		if err != nil {
+			unansweredDisks = disks
+		}
+		l.addDisks(l.unauditedDisks, unansweredDisks)
+	}
+}
+
+// runContinuousAudit audits one shard after another, pausing for repair_delay between cycles.
+func (s *Service) runContinuousAudit() {
+	limiter := rate.NewLimiter(continuousAuditFragmentsPerSecond, maxPageFragments)
+	s.runCycles("audit", func(l *leader) error {
+		disks := diskSet{}
+		for diskID, health := range s.topology.Load().health {
+			if !health.isUnreachable {
+				disks[diskID] = true
+			}
+		}
+		_, err := l.auditDisks(disks, limiter)
+		return err
+	})
+}
+
+// runCycles calls visit for each led shard in turn, and pauses for repair_delay before each cycle.
+func (s *Service) runCycles(activity string, visit func(*leader) error) {
+	for waitForSignal(s.ctx, nil, s.topology.Load().view.Settings().RepairDelay()) {
+		for _, l := range s.listLeaders() {
+			if err := visit(l); err != nil && l.ctx.Err() == nil && l.checkTerm() == nil {
+				l.logger.Warn("background work failed and will be retried", "activity", activity, "error", err)
+			}
+		}
+	}
+}
+
+// auditDisks checks that disks have the shard's fragments, and returns those that did not answer.
+func (l *leader) auditDisks(disks diskSet, limiter *rate.Limiter) (diskSet, error) {
+	unansweredDisks := diskSet{}
+	_, err := l.scanStripes(l.ctx, func(records []shard.StripeRecord) error {
+		// A stripe costs one token even if none of its fragments is checked.
+		tokenCount := 0
+		for _, record := range records {
+			checkedCount := 0
+			for _, diskID := range record.Stripe.DiskIds {
+				if disks[diskID] {
+					checkedCount++
+				}
+			}
+			tokenCount += max(checkedCount, 1)
+		}
+		if err := limiter.WaitN(l.ctx, tokenCount); err != nil {
+			return err
+		}
+		inspections, err := l.inspectStripes(l.ctx, listStripes(records), checkScope{disks: disks})
+		if err != nil {
+			return err
+		}
+		for _, inspected := range inspections {
+			inspected.addDisksTo(unansweredDisks, inspected.unanswered)
+		}
+		for diskID := range unansweredDisks {
+			delete(disks, diskID)
+		}
+		l.handleDamage(l.ctx, inspections)
+		return nil
+	})
+	if err != nil {
+		l.addDisks(disks, unansweredDisks)
+	}
+	return unansweredDisks, err
+}
+
+// handleDamage repairs a few damaged stripes at once. If there are many, or one
+// stays damaged, it leaves their disks to a round, which orders and retries the repairs.
+func (l *leader) handleDamage(ctx context.Context, inspections []inspection) {
+	inspections = slices.DeleteFunc(inspections, func(i inspection) bool { return i.damaged == 0 })
+	if len(inspections) == 0 {
+		return
+	}
+	group, suspectDisks := &rebuildGroup{leader: l, purpose: purposeRepair}, diskSet{}
+	for _, inspected := range inspections {
+		inspected.addDisksTo(suspectDisks, inspected.damaged)
+		if len(inspections) > maxDirectRepairs {
+			continue
+		}
+		l.logger.Warn("found a stripe with missing or corrupt fragments", "attempt", protocol.AttemptID(inspected.stripe.AttemptId), "count", inspected.damaged.countFragments())
+		a := l.topology.Load().assessStripe(inspected)
+		if plan := l.planRepair(a); plan != nil && len(plan.DiskIds) == a.misplaced.countFragments() && group.startRebuild(ctx, plan, nil) != nil {
+			break
+		}
+	}
+	if group.waitForRebuilds() < len(inspections) {
+		l.addDisks(l.suspectDisks, suspectDisks)
+		sendSignal(l.roundSignal)
+	}
+}

@@ -1,0 +1,89 @@
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+type diskSet map[uint32]bool
+
+// leader is the background work of one term. Its state is bounded by the number
+// of disks and is not replicated: the next leader finds it again by an audit.
+type leader struct {
+	replica
+	ctx    context.Context
+	cancel context.CancelFunc
+	logger *slog.Logger
+	// roundSignal and auditSignal wake runRounds and runPromptAudits.
+	roundSignal, auditSignal chan struct{}
+
+	mutex  sync.Mutex
+	report *protocol.RepairReport
+	// suspectDisks may lack fragments that the map says they have, so a round checks each of theirs.
+	suspectDisks   diskSet
+	unauditedDisks diskSet
+	cancelRound    context.CancelFunc
+}
+
+func startLeader(r replica) *leader {
+	l := &leader{
+		replica: r, logger: r.options.Logger.With("shard", r.shardID),
+		roundSignal: make(chan struct{}, 1), auditSignal: make(chan struct{}, 1),
+		report: &protocol.RepairReport{}, suspectDisks: diskSet{}, unauditedDisks: diskSet{}, cancelRound: func() {},
+	}
+	l.ctx, l.cancel = context.WithCancel(r.ctx)
+	// The previous leader may not have finished an audit.
+	for diskID := range r.topology.Load().health {
+		l.unauditedDisks[diskID] = true
+	}
+	r.workers.Go(l.runRounds)
+	r.workers.Go(l.runPromptAudits)
+	return l
+}
+
+func (l *leader) handleChange(change topologyChange) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, diskID := range change.reopenedDiskIDs {
+		l.unauditedDisks[diskID] = true
+	}
+	if change.hasNewEvacuation {
+		l.cancelRound()
+	}
+	if change.hasHealthChanged {
+		sendSignal(l.roundSignal)
+	}
+	sendSignal(l.auditSignal)
+}
+
+func (l *leader) updateReport(update func(*protocol.RepairReport)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	update(l.report)
+}
+
+// addDisks adds disks to one of the leader's sets.
+func (l *leader) addDisks(set, disks diskSet) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for diskID := range disks {
+		set[diskID] = true
+	}
+}
+
+// takeReachableDisks removes the reachable disks from one of the leader's sets and returns them.
+func (l *leader) takeReachableDisks(set diskSet) diskSet {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	taken, topology := diskSet{}, l.topology.Load()
+	for diskID := range set {
+		if !topology.health[diskID].isUnreachable {
+			taken[diskID] = true
+			delete(set, diskID)
+		}
+	}
+	return taken
+}

@@ -1,0 +1,145 @@
+package repair
+
+import (
+	"math"
+
+	"golang.org/x/time/rate"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/shard"
+)
+
+// The map's approximate sizes decide whether to rebalance. What to move follows
+// from the shard's own exact bytes per disk: keys are hashed, so every shard is a
+// sample of the cluster, and a move that cannot overshoot never has to be undone.
+
+const (
+	// rebalanceThreshold is the relative deviation from the mean utilization that starts a rebalance.
+	rebalanceThreshold = 0.15
+	// rebalanceRateShare is the share of repair_bytes_per_second that a disk may receive.
+	rebalanceRateShare = 0.1
+	// minMoveCostBytes charges small fragments for their messages and their log entry.
+	minMoveCostBytes = 128 << 10
+)
+
+func (s *Service) runRebalancer() {
+	limiter := rate.NewLimiter(0, protocol.MaxFragmentBytes)
+	s.runCycles(purposeRebalance, func(l *leader) error { return l.rebalanceShard(limiter) })
+}
+
+// computeDeviations returns each healthy disk's utilization relative to the mean, minus 1.
+func (t *topology) computeDeviations() (deviations map[uint32]float64, isImbalanced bool) {
+	var disks []*protocol.Disk
+	var storedBytes, capacityBytes float64
+	for _, disk := range t.view.Disks() {
+		if t.health[disk.Id] == (diskHealth{}) && disk.CapacityBytes > 0 {
+			disks = append(disks, disk)
+			storedBytes += float64(disk.StoredBytes)
+			capacityBytes += float64(disk.CapacityBytes)
+		}
+	}
+	if storedBytes == 0 {
+		return nil, false
+	}
+	deviations = map[uint32]float64{}
+	for _, disk := range disks {
+		deviations[disk.Id] = float64(disk.StoredBytes)/float64(disk.CapacityBytes)/(storedBytes/capacityBytes) - 1
+		isImbalanced = isImbalanced || math.Abs(deviations[disk.Id]) > rebalanceThreshold
+	}
+	return deviations, isImbalanced
+}
+
+// computeExcessBytes returns by how much the shard's bytes on each disk exceed the
+// disk's share by capacity. It omits a disk if the map has it on the other side of the mean.
+func (l *leader) computeExcessBytes(topology *topology, deviations map[uint32]float64) (map[uint32]float64, error) {
+	excessBytes := map[uint32]float64{}
+	_, err := l.scanStripes(l.ctx, func(records []shard.StripeRecord) error {
+		for _, record := range records {
+			for _, diskID := range record.Stripe.DiskIds {
+				excessBytes[diskID] += float64(record.Stripe.FragmentSize())
+			}
+		}
+		return nil
+	})
+	var storedBytes, capacityBytes float64
+	for diskID := range deviations {
+		storedBytes += excessBytes[diskID]
+		capacityBytes += float64(topology.view.Disk(diskID).CapacityBytes)
+	}
+	for diskID := range deviations {
+		excessBytes[diskID] -= storedBytes * float64(topology.view.Disk(diskID).CapacityBytes) / capacityBytes
+	}
+	for diskID, excess := range excessBytes {
+		if excess*deviations[diskID] <= 0 {
+			delete(excessBytes, diskID)
+		}
+	}
+	return excessBytes, err
+}
+
+func (l *leader) rebalanceShard(limiter *rate.Limiter) error {
+	topology := l.topology.Load()
+	deviations, isImbalanced := topology.computeDeviations()
+	if !isImbalanced || l.GetReport(l.shardID).DegradedStripeCount > 0 {
+		return nil
+	}
+	excessBytes, err := l.computeExcessBytes(topology, deviations)
+	if err != nil {
+		return err
+	}
+	settings, targetCount := topology.view.Settings(), 0
+	for _, deviation := range deviations {
+		if deviation < -rebalanceThreshold {
+			targetCount++
+		}
+	}
+	limiter.SetLimit(rate.Limit(rebalanceRateShare * float64(settings.RepairBytesPerSecond) * float64(max(targetCount, 1)) / float64(topology.metadataServerCount)))
+	// Recent stripes are the most likely to be deleted soon.
+	newestUnixMs := l.options.WallClock().Add(-settings.RepairDelay()).UnixMilli()
+	group := &rebuildGroup{leader: l, purpose: purposeRebalance}
+	_, err = l.scanStripes(l.ctx, func(records []shard.StripeRecord) error {
+		for _, record := range records {
+			stripe := record.Stripe
+			if protocol.AttemptID(stripe.AttemptId).UnixMilli() > newestUnixMs || l.topology.Load().assessStripe(inspection{stripe: stripe}).unavailable != 0 {
+				continue
+			}
+			plan := l.planMove(stripe, excessBytes)
+			if plan == nil {
+				continue
+			}
+			if err := limiter.WaitN(l.ctx, max(stripe.FragmentSize(), minMoveCostBytes)); err != nil {
+				return err
+			}
+			if err := group.startRebuild(l.ctx, plan, nil); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if movedCount := group.waitForRebuilds(); movedCount > 0 {
+		l.logger.Info("moved fragments to emptier disks", "count", movedCount)
+	}
+	return err
+}
+
+// planMove moves the stripe's fragment on the fullest disk, if that brings both
+// disks closer to their shares, and updates excessBytes. Otherwise it returns nil.
+func (l *leader) planMove(stripe *protocol.Stripe, excessBytes map[uint32]float64) *protocol.ReplaceFragments {
+	size, sourceIndex := float64(stripe.FragmentSize()), 0
+	for fragmentIndex, diskID := range stripe.DiskIds {
+		if excessBytes[diskID] > excessBytes[stripe.DiskIds[sourceIndex]] {
+			sourceIndex = fragmentIndex
+		}
+	}
+	sourceID := stripe.DiskIds[sourceIndex]
+	if excessBytes[sourceID] <= size/2 {
+		return nil
+	}
+	targetID, isFound := l.pickTarget(stripe.DiskIds, sourceIndex, func(diskID uint32) bool { return -excessBytes[diskID] <= size/2 })
+	if !isFound {
+		return nil
+	}
+	excessBytes[sourceID] -= size
+	excessBytes[targetID] += size
+	return &protocol.ReplaceFragments{Expected: stripe, FragmentIndexes: []uint32{uint32(sourceIndex)}, DiskIds: []uint32{targetID}}
+}

@@ -1,0 +1,157 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/shard"
+)
+
+// rebuildTimeout exceeds the time for which a storage server queues a rebuild.
+const rebuildTimeout = 90 * time.Second
+
+// Values of the metrics' purpose label.
+const (
+	purposeRepair    = "repair"
+	purposeRebalance = "rebalance"
+)
+
+// assessment combines an inspection with the map.
+type assessment struct {
+	inspection
+	// unavailable fragments cannot be read now; misplaced ones need a new location.
+	unavailable, misplaced fragmentSet
+}
+
+func (t *topology) assessStripe(inspected inspection) assessment {
+	a := assessment{inspection: inspected, unavailable: inspected.damaged, misplaced: inspected.damaged}
+	for fragmentIndex, diskID := range inspected.stripe.DiskIds {
+		health := t.health[diskID]
+		if health.isUnreachable {
+			a.unavailable |= 1 << fragmentIndex
+		}
+		if health.mustEvacuate() {
+			a.misplaced |= 1 << fragmentIndex
+		}
+	}
+	return a
+}
+
+// pickTarget returns a disk for one fragment that obeys the placement rule together with the other diskIDs.
+func (l *leader) pickTarget(diskIDs []uint32, fragmentIndex int, isExcluded func(diskID uint32) bool) (diskID uint32, isFound bool) {
+	topology, pool := l.topology.Load(), l.options.Router.Pool()
+	otherDiskIDs := slices.Concat(diskIDs[:fragmentIndex], diskIDs[fragmentIndex+1:])
+	targets, err := topology.picker.Pick(1, otherDiskIDs, func(diskID uint32) bool {
+		return (isExcluded != nil && isExcluded(diskID)) || !pool.IsResponsive(topology.getAddress(diskID))
+	})
+	if err != nil {
+		return 0, false
+	}
+	return targets[0], true
+}
+
+// planRepair assigns a disk to as many misplaced fragments as have a valid one,
+// unavailable fragments first. It returns nil if nothing can be moved now.
+func (l *leader) planRepair(a assessment) *protocol.ReplaceFragments {
+	if a.countSpareFragments(a.unavailable) < 0 {
+		return nil
+	}
+	plan, diskIDs := &protocol.ReplaceFragments{Expected: a.stripe}, slices.Clone(a.stripe.DiskIds)
+	for _, fragments := range []fragmentSet{a.misplaced & a.unavailable, a.misplaced &^ a.unavailable} {
+		for fragmentIndex := range diskIDs {
+			if !fragments.hasIndex(fragmentIndex) {
+				continue
+			}
+			if diskID, isFound := l.pickTarget(diskIDs, fragmentIndex, nil); isFound {
+				diskIDs[fragmentIndex] = diskID
+				plan.FragmentIndexes, plan.DiskIds = append(plan.FragmentIndexes, uint32(fragmentIndex)), append(plan.DiskIds, diskID)
+			}
+		}
+	}
+	if len(plan.DiskIds) == 0 {
+		return nil
+	}
+	return plan
+}
+
+// rebuildGroup runs plans concurrently, within the limit that all shards of the server share.
+type rebuildGroup struct {
+	leader         *leader
+	purpose        string
+	running        sync.WaitGroup
+	succeededCount atomic.Int64
+	failedCount    atomic.Int64
+	lastError      atomic.Pointer[error]
+}
+
+// startRebuild waits for a slot until ctx ends. A started rebuild ends only with
+// the term, so that restarting a round discards no work. onSuccess may be nil.
+func (g *rebuildGroup) startRebuild(ctx context.Context, plan *protocol.ReplaceFragments, onSuccess func()) error {
+	l := g.leader
+	weight := l.topology.Load().rebuildWeight
+	if err := l.rebuildSlots.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	g.running.Go(func() {
+		defer l.rebuildSlots.Release(weight)
+		if err := l.moveFragments(plan, g.purpose); err != nil {
+			l.failedRebuilds.Inc()
+			g.failedCount.Add(1)
+			g.lastError.Store(&err)
+			return
+		}
+		g.succeededCount.Add(1)
+		if onSuccess != nil {
+			onSuccess()
+		}
+	})
+	return nil
+}
+
+// waitForRebuilds returns the number of plans that succeeded.
+func (g *rebuildGroup) waitForRebuilds() int {
+	g.running.Wait()
+	if failedCount := g.failedCount.Load(); failedCount > 0 && g.leader.ctx.Err() == nil {
+		g.leader.logger.Warn("rebuilds failed and will be retried", "purpose", g.purpose, "count", failedCount, "last_error", *g.lastError.Load())
+	}
+	return int(g.succeededCount.Load())
+}
+
+// moveFragments has the first target's server stage the new copies, and commits them.
+// It does nothing if the stripe has changed. Copies that are not committed are collected like any others.
+func (l *leader) moveFragments(plan *protocol.ReplaceFragments, purpose string) error {
+	stripe := plan.Expected
+	if present, err := l.findStripe(stripe); present == nil || !shard.HasSameLocations(present, stripe) {
+		return err
+	}
+	originalID := protocol.AttemptID(stripe.AttemptId)
+	attemptID := protocol.NewAttemptID(originalID.BucketID(), originalID.KeyHash(), l.options.WallClock())
+	plan.AttemptId = attemptID[:]
+	ctx, cancel := context.WithTimeout(l.ctx, rebuildTimeout)
+	defer cancel()
+	_, err := l.options.Router.Pool().Call(ctx, l.topology.Load().getAddress(plan.DiskIds[0]), rpc.Request{
+		Method:  protocol.Method_REBUILD_FRAGMENTS,
+		Message: &protocol.RebuildFragmentsRequest{Stripe: stripe, AttemptId: plan.AttemptId, FragmentIndexes: plan.FragmentIndexes, DiskIds: plan.DiskIds},
+	})
+	if err != nil {
+		return err
+	}
+	if err := l.proposeCommand(l.ctx, &protocol.Command{Operation: &protocol.Command_ReplaceFragments{ReplaceFragments: plan}}); err != nil {
+		return err
+	}
+	fragmentCount := len(plan.DiskIds)
+	l.movedFragments.WithLabelValues(purpose).Add(float64(fragmentCount))
+	l.movedBytes.WithLabelValues(purpose).Add(float64(fragmentCount * stripe.FragmentSize()))
+	if purpose == purposeRepair {
+		l.updateReport(func(report *protocol.RepairReport) {
+			report.RepairedFragmentCount += uint64(fragmentCount)
+			report.RepairedBytes += uint64(fragmentCount * stripe.FragmentSize())
+		})
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/shard"
+)
+
+const (
+	pageStripeCount  = 1024
+	maxPageFragments = pageStripeCount * protocol.MaxStripeFragments
+	raftTimeout      = 10 * time.Second
+)
+
+// replica is a local shard during one term of its leadership.
+type replica struct {
+	*Service
+	shardID uint32
+	term    uint64
+	machine *shard.Shard
+}
+
+func newNotLeaderError(shardID, leaderNodeID uint32) error {
+	err := protocol.Errorf(protocol.Code_NOT_LEADER, "this server does not lead shard %d", shardID)
+	err.LeaderNodeId = leaderNodeID
+	return err
+}
+
+func (s *Service) findLedReplica(shardID uint32) (replica, error) {
+	status, _ := s.options.Host.GetStatus(shardID)
+	machine := s.options.GetShard(shardID)
+	if !status.IsLeader || machine == nil {
+		return replica{}, newNotLeaderError(shardID, status.LeaderNodeID)
+	}
+	return replica{Service: s, shardID: shardID, term: status.Term, machine: machine}, nil
+}
+
+func (r replica) checkTerm() error {
+	if status, _ := r.options.Host.GetStatus(r.shardID); !status.IsLeader || status.Term != r.term {
+		return newNotLeaderError(r.shardID, status.LeaderNodeID)
+	}
+	return nil
+}
+
+// confirmLeadership makes later reads current. It also proves that earlier
+// reads saw the shard, and not the empty key range of a removed replica.
+func (r replica) confirmLeadership(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, raftTimeout)
+	defer cancel()
+	return cmp.Or(r.options.Host.WaitForRead(ctx, r.shardID), r.checkTerm())
+}
+
+func (r replica) proposeCommand(ctx context.Context, command *protocol.Command) error {
+	command.LeaderUnixMs = r.options.WallClock().UnixMilli()
+	data, err := command.MarshalVT()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, raftTimeout)
+	defer cancel()
+	result, err := r.options.Host.ProposeAndWait(ctx, r.shardID, data)
+	if err != nil {
+		return err
+	}
+	if refusal := result.(*protocol.CommandResult).Error; refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
+// scanStripes passes every stripe to visit, one page at a time, and returns the time spent reading.
+func (r replica) scanStripes(ctx context.Context, visit func([]shard.StripeRecord) error) (readTime time.Duration, _ error) {
+	for cursor, isLast := []byte(nil), false; !isLast; {
+		if err := r.scanSlots.Acquire(ctx, 1); err != nil {
+			return readTime, err
+		}
+		start := time.Now()
+		records, nextCursor, err := r.machine.ScanStripes(r.options.Host.DB(), cursor, pageStripeCount)
+		readTime += time.Since(start)
+		r.scanSlots.Release(1)
+		if err == nil {
+			err = visit(records)
+		}
+		if err != nil {
+			return readTime, err
+		}
+		cursor, isLast = nextCursor, nextCursor == nil
+	}
+	return readTime, nil
+}
+
+// findStripe returns the present form of a stripe, or nil if it was condemned.
+func (r replica) findStripe(stripe *protocol.Stripe) (*protocol.Stripe, error) {
+	return r.machine.FindStripe(r.options.Host.DB(), protocol.AttemptID(stripe.AttemptId))
+}
+
+func listStripes(records []shard.StripeRecord) []*protocol.Stripe {
+	stripes := make([]*protocol.Stripe, len(records))
+	for index, record := range records {
+		stripes[index] = record.Stripe
+	}
+	return stripes
+}

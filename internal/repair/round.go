@@ -1,0 +1,181 @@
+package repair
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/shard"
+)
+
+// A round takes a census of the shard's stripes, and then scans them once for
+// each number of spare fragments that needs repair, lowest first. So the most
+// endangered stripes come first without a queue that grows with the shard.
+
+// idleTimePerScan bounds the share of a processor that one shard's repeated rounds use.
+const idleTimePerScan = 100
+
+type census struct {
+	degradedCount, unreadableCount uint64
+	// spareCounts holds the spare fragment counts of the readable stripes with a misplaced fragment.
+	spareCounts map[int]bool
+	// referencedDisks hold a fragment, or a replaced copy that readers may still use.
+	referencedDisks diskSet
+	suspectDisks    diskSet
+	readTime        time.Duration
+}
+
+func (l *leader) runRounds() {
+	for l.ctx.Err() == nil {
+		ctx, cancel := context.WithCancel(l.ctx)
+		l.mutex.Lock()
+		l.cancelRound = cancel
+		l.mutex.Unlock()
+		delay, err := l.runRound(ctx)
+		if err != nil {
+			if delay = l.topology.Load().getRetryInterval(); ctx.Err() == nil && l.checkTerm() == nil {
+				l.logger.Warn("a repair round failed", "error", err)
+			}
+		}
+		cancel()
+		waitForSignal(l.ctx, l.roundSignal, delay)
+	}
+}
+
+// runRound returns the delay before the next round.
+func (l *leader) runRound(ctx context.Context) (time.Duration, error) {
+	topology := l.topology.Load()
+	drainingDiskIDs, err := l.fenceDisks(ctx, topology)
+	if err != nil {
+		return 0, err
+	}
+	c, err := l.takeCensus(ctx, topology)
+	if err != nil {
+		return 0, err
+	}
+	drainedDiskIDs := slices.DeleteFunc(slices.Clone(drainingDiskIDs), func(diskID uint32) bool { return c.referencedDisks[diskID] })
+	l.updateReport(func(report *protocol.RepairReport) {
+		report.DegradedStripeCount, report.UnreadableStripeCount, report.DrainedDiskIds = c.degradedCount, c.unreadableCount, drainedDiskIDs
+	})
+	repairedCount := 0
+	for _, spareCount := range slices.Sorted(maps.Keys(c.spareCounts)) {
+		count, err := l.repairStripes(ctx, spareCount, c.suspectDisks)
+		if err != nil {
+			return 0, err
+		}
+		repairedCount += count
+	}
+	if repairedCount > 0 {
+		l.logger.Info("repaired stripes", "count", repairedCount)
+		return 0, nil
+	}
+	// A lost disk is not fenced, so even after a clean round a late commit may name it.
+	delay := topology.view.Settings().RepairDelay()
+	if c.degradedCount > 0 || len(c.suspectDisks) > 0 || len(drainedDiskIDs) < len(drainingDiskIDs) {
+		delay = topology.getRetryInterval()
+	}
+	return max(delay, idleTimePerScan*c.readTime), nil
+}
+
+// fenceDisks records the map's draining and removed disks in the shard, and returns
+// the draining ones. No commit can name them afterwards, so a later scan misses none of their fragments.
+func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDiskIDs []uint32, _ error) {
+	fence, fencedDisks := &protocol.FenceDisks{}, l.machine.GetStats().FencedDisks
+	for _, disk := range topology.view.Disks() {
+		switch state := topology.health[disk.Id].state; {
+		case state == protocol.State_STATE_DRAINING:
+			drainingDiskIDs = append(drainingDiskIDs, disk.Id)
+			if fencedDisks[disk.Id] < state {
+				fence.DrainingDiskIds = append(fence.DrainingDiskIds, disk.Id)
+			}
+		case state == protocol.State_STATE_REMOVED && fencedDisks[disk.Id] < state:
+			fence.RemovedDiskIds = append(fence.RemovedDiskIds, disk.Id)
+		}
+	}
+	if fence.SizeVT() == 0 {
+		return drainingDiskIDs, nil
+	}
+	return drainingDiskIDs, l.proposeCommand(ctx, &protocol.Command{Operation: &protocol.Command_FenceDisks{FenceDisks: fence}})
+}
+
+// takeCensus also clears the suspicion of each disk that has all its fragments.
+func (l *leader) takeCensus(ctx context.Context, topology *topology) (*census, error) {
+	c := &census{spareCounts: map[int]bool{}, referencedDisks: diskSet{}, suspectDisks: diskSet{}}
+	scope := checkScope{disks: l.takeReachableDisks(l.suspectDisks)}
+	if len(scope.disks) == 0 && !topology.hasUnhealthyDisk {
+		return c, nil
+	}
+	var err error
+	c.readTime, err = l.scanStripes(ctx, func(records []shard.StripeRecord) error {
+		inspections, err := l.inspectStripes(ctx, listStripes(records), scope)
+		for index, inspected := range inspections {
+			c.addStripe(topology.assessStripe(inspected), records[index])
+		}
+		return err
+	})
+	if err == nil {
+		err = l.confirmLeadership(ctx)
+	}
+	if err != nil {
+		c.suspectDisks = scope.disks
+	}
+	l.addDisks(l.suspectDisks, c.suspectDisks)
+	return c, err
+}
+
+func (c *census) addStripe(a assessment, record shard.StripeRecord) {
+	for _, diskIDs := range [][]uint32{record.Stripe.DiskIds, record.RetiredDiskIDs} {
+		for _, diskID := range diskIDs {
+			c.referencedDisks[diskID] = true
+		}
+	}
+	a.addDisksTo(c.suspectDisks, a.damaged|a.unanswered)
+	if a.unavailable != 0 {
+		c.degradedCount++
+	}
+	if spareCount := a.countSpareFragments(a.unavailable); spareCount < 0 {
+		c.unreadableCount++
+	} else if a.misplaced != 0 {
+		c.spareCounts[spareCount] = true
+	}
+}
+
+// repairStripes repairs the stripes with at most maxSpareCount spare fragments, and returns how many it repaired.
+func (l *leader) repairStripes(ctx context.Context, maxSpareCount int, suspectDisks diskSet) (int, error) {
+	group := &rebuildGroup{leader: l, purpose: purposeRepair}
+	_, err := l.scanStripes(ctx, func(records []shard.StripeRecord) error {
+		inspections, err := l.inspectStripes(ctx, listStripes(records), checkScope{disks: suspectDisks})
+		if err != nil {
+			return err
+		}
+		for _, inspected := range inspections {
+			a := l.topology.Load().assessStripe(inspected)
+			if a.misplaced == 0 || a.countSpareFragments(a.unavailable) > maxSpareCount {
+				continue
+			}
+			if plan := l.planRepair(a); plan != nil {
+				if err := group.startRebuild(ctx, plan, func() { l.recordProgress(a, plan) }); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	return group.waitForRebuilds(), err
+}
+
+// recordProgress keeps the degraded count current between censuses. The count
+// stays positive until a census has confirmed that no degraded stripe remains.
+func (l *leader) recordProgress(a assessment, plan *protocol.ReplaceFragments) {
+	remaining := a.unavailable
+	for _, fragmentIndex := range plan.FragmentIndexes {
+		remaining &^= 1 << fragmentIndex
+	}
+	l.updateReport(func(report *protocol.RepairReport) {
+		if a.unavailable != 0 && remaining == 0 && report.DegradedStripeCount > 1 {
+			report.DegradedStripeCount--
+		}
+	})
+}

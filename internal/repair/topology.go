@@ -1,0 +1,91 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/placement"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	// rebuildCapacity is the size of Service.rebuildSlots. A rebuild takes a share
+	// of it, so the number in flight follows the cluster's size.
+	rebuildCapacity = 1 << 20
+	// rebuildsPerStorageServer is what all metadata servers together keep in flight.
+	rebuildsPerStorageServer = 8
+	maxConcurrentRebuilds    = 1024
+)
+
+// diskHealth is what the map says about a disk. The zero value, which also
+// describes a disk that is newer than the map, is healthy.
+type diskHealth struct {
+	state         protocol.State
+	isUnreachable bool
+}
+
+// mustEvacuate is false for a disk that has been silent for less than repair_delay.
+func (h diskHealth) mustEvacuate() bool { return h.state != protocol.State_STATE_ACTIVE }
+
+// topology is an immutable digest of one cluster map.
+type topology struct {
+	view   *clustermap.View
+	picker *placement.Picker
+	health map[uint32]diskHealth
+	// hasUnhealthyDisk ignores removed disks, which no stripe references.
+	hasUnhealthyDisk    bool
+	metadataServerCount int
+	rebuildWeight       int64
+}
+
+func newTopology(view *clustermap.View) *topology {
+	t := &topology{view: view, picker: placement.NewPicker(view), health: map[uint32]diskHealth{}}
+	for _, disk := range view.Disks() {
+		node := view.Node(disk.NodeId)
+		state := max(disk.State, node.GetState())
+		isGone := state == protocol.State_STATE_LOST || state == protocol.State_STATE_REMOVED
+		health := diskHealth{state: state, isUnreachable: isGone || node.GetIsDown() || disk.IsOffline}
+		t.health[disk.Id] = health
+		t.hasUnhealthyDisk = t.hasUnhealthyDisk || (health != diskHealth{} && state != protocol.State_STATE_REMOVED)
+	}
+	serverCounts := map[protocol.Role]int{}
+	for _, node := range view.Nodes() {
+		if node.State == protocol.State_STATE_ACTIVE {
+			serverCounts[node.Role]++
+		}
+	}
+	t.metadataServerCount = max(serverCounts[protocol.Role_ROLE_METADATA], 1)
+	rebuildCount := rebuildsPerStorageServer * serverCounts[protocol.Role_ROLE_STORAGE] / t.metadataServerCount
+	t.rebuildWeight = rebuildCapacity / int64(min(max(rebuildCount, rebuildsPerStorageServer), maxConcurrentRebuilds))
+	return t
+}
+
+func (t *topology) getAddress(diskID uint32) string {
+	return placement.FindNode(t.view, diskID).GetAddress()
+}
+
+// getRetryInterval is the shortest wait before unfinished work is tried again.
+func (t *topology) getRetryInterval() time.Duration {
+	return min(max(t.view.Settings().RepairDelay()/20, 500*time.Millisecond), 10*time.Second)
+}
+
+// topologyChange is the part of a map change that concerns repair.
+type topologyChange struct {
+	// hasHealthChanged includes the addition of a disk.
+	hasHealthChanged bool
+	// hasNewEvacuation means that the order of a round in progress is out of date.
+	hasNewEvacuation bool
+	reopenedDiskIDs  []uint32
+}
+
+func compareTopologies(previous, current *topology) (change topologyChange) {
+	for _, disk := range current.view.Disks() {
+		previousDisk, previousHealth, health := previous.view.Disk(disk.Id), previous.health[disk.Id], current.health[disk.Id]
+		change.hasHealthChanged = change.hasHealthChanged || previousDisk == nil || health != previousHealth
+		change.hasNewEvacuation = change.hasNewEvacuation || (health.mustEvacuate() && !previousHealth.mustEvacuate())
+		if previousDisk != nil && disk.OpenCount > previousDisk.OpenCount {
+			change.reopenedDiskIDs = append(change.reopenedDiskIDs, disk.Id)
+		}
+	}
+	return change
+}
