@@ -40,7 +40,7 @@ func BenchmarkCall(b *testing.B) {
 		for _, variant := range []string{"plain", "async", "tls"} {
 			for _, replyBytes := range []int{128, 32 << 10} {
 				b.Run(fmt.Sprintf("%s/%s/%d", shape.name, variant, replyBytes), func(b *testing.B) {
-					f := startLoopback(b, variant == "tls", ServerOptions{})
+					f := startLoopback(b, variant == "tls")
 					if variant == "async" {
 						replyFromWorker(b, f.server, replyBytes)
 					}

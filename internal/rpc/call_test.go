@@ -19,7 +19,7 @@ import (
 
 func TestConcurrentCallsReturnTheirOwnBytes(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, isTLS bool) {
-		f := startLoopback(t, isTLS, ServerOptions{})
+		f := startLoopback(t, isTLS)
 		pool := f.newPool(t)
 		data := make([]byte, MaxPayloadBytes)
 		rand.Read(data)
@@ -49,7 +49,7 @@ func TestConcurrentCallsReturnTheirOwnBytes(t *testing.T) {
 func TestCancelReleasesPayloadWhileServerIsBlocked(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, isTLS bool) {
 		const callCount = 16
-		f := startLoopback(t, isTLS, ServerOptions{})
+		f := startLoopback(t, isTLS)
 		pool := f.newPool(t)
 		original := bytes.Repeat([]byte{1}, 2<<20)
 		isReceiving, resume := make(chan struct{}, callCount), make(chan struct{})

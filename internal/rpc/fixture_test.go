@@ -90,8 +90,8 @@ func startFixture(t testing.TB, network Network, address string, isTLS bool, opt
 	return f
 }
 
-func startLoopback(t testing.TB, isTLS bool, options ServerOptions) *fixture {
-	return startFixture(t, TCP{}, "127.0.0.1:0", isTLS, options)
+func startLoopback(t testing.TB, isTLS bool) *fixture {
+	return startFixture(t, TCP{}, "127.0.0.1:0", isTLS, ServerOptions{})
 }
 
 func (f *fixture) newPool(t testing.TB) *Pool {

@@ -131,7 +131,7 @@ func startClientTLS(socket *socket, address string, config *tls.Config) (*tls.Co
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address)
 	}
-	tlsConn := tls.Client(socket, config)
+	tlsConn := tls.Client(&recordReader{socket: socket}, config)
 	err := tlsConn.Handshake()
 	if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext {
 		return nil, newRefusal("the client is configured for TLS, but the server does not use TLS")
@@ -186,7 +186,7 @@ func startServerTLS(socket *socket, config *tls.Config) (io.ReadWriter, error) {
 	case !isTLS:
 		return socket, nil
 	}
-	tlsConn := tls.Server(socket, config)
+	tlsConn := tls.Server(&recordReader{socket: socket}, config)
 	return tlsConn, tlsConn.Handshake()
 }
 

@@ -15,7 +15,7 @@ import (
 
 func TestHandshakeRefusals(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, isTLS bool) {
-		f := startLoopback(t, isTLS, ServerOptions{})
+		f := startLoopback(t, isTLS)
 		_, untrustingConfig := newTLSConfigs(t)
 		changes := map[string]func(*PoolOptions){
 			"cluster ID mismatch": func(options *PoolOptions) { options.ClusterID = "other" },

@@ -27,6 +27,7 @@ func TestClientThatNeverReadsHoldsBoundedMemory(t *testing.T) {
 				require.NoError(t, err)
 			}
 		}
+		synctest.Wait()
 		for range callCount {
 			(<-calls).ReplyPayload(nil, buffer.Get(replyBytes))
 		}
