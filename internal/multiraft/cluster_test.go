@@ -374,9 +374,7 @@ func (c *testCluster) requireConvergence(nodeIDs ...uint32) {
 	}
 }
 
-// setMembership gives every running host the voters, and waits until the leaders have reached them.
-func (c *testCluster) setMembership(epoch uint64, voterIDs []uint64) {
-	c.t.Helper()
+func (c *testCluster) announceMembership(epoch uint64, voterIDs []uint64) {
 	for _, node := range c.nodes {
 		for groupID := range c.groupCount {
 			if host := node.host.Load(); host != nil {
@@ -384,6 +382,12 @@ func (c *testCluster) setMembership(epoch uint64, voterIDs []uint64) {
 			}
 		}
 	}
+}
+
+// setMembership gives every running host the voters, and waits until the leaders have reached them.
+func (c *testCluster) setMembership(epoch uint64, voterIDs []uint64) {
+	c.t.Helper()
+	c.announceMembership(epoch, voterIDs)
 	c.waitForEachGroup("the membership is reached", func(groupID uint32) bool {
 		nodeID := c.findLeader(groupID)
 		if nodeID == 0 {

@@ -66,7 +66,7 @@ func (r *readTracker) settleBatch(round *round, batch *readBatch) {
 	switch view := batch.group.view.Load(); {
 	case !batch.view.isElected || !view.isElected || view.term != batch.view.term:
 		r.completeLocked(batch, newNotLeaderError(batch.group.GroupID, view.leaderID))
-	case batch.isConfirmed():
+	case batch.isConfirmed() && batch.group.announcedTerm.Load() == view.term:
 		r.awaitApplyLocked(batch)
 	case r.host.tickCount.Load()-batch.tick > requestTimeoutTicks:
 		r.completeLocked(batch, errReadTimeout)
@@ -155,15 +155,30 @@ func (r *readTracker) receiveResponse(nodeID uint32, body []byte) error {
 	return nil
 }
 
+func (r *readTracker) settleRound(round *round) {
+	for slot := range round.batches {
+		if batch := &round.batches[slot]; batch.callbacks != nil {
+			r.settleBatch(round, batch)
+		}
+	}
+}
+
+// settleRounds releases the reads that waited only for OnLeaderChange.
+func (r *readTracker) settleRounds() {
+	r.mutex.Lock()
+	for _, round := range r.confirmation.rounds {
+		r.settleRound(round)
+	}
+	r.confirmation.isAwaitingResponse = false
+	r.startRound()
+	r.unlockAndDeliver(false)
+}
+
 // retryRounds fails the reads that lost their leader, and resends the rounds that
 // may have been lost, at doubling intervals. The caller holds the mutex.
 func (r *readTracker) retryRounds(tickCount int64) {
 	for _, round := range r.confirmation.rounds {
-		for slot := range round.batches {
-			if batch := &round.batches[slot]; batch.callbacks != nil {
-				r.settleBatch(round, batch)
-			}
-		}
+		r.settleRound(round)
 		if age := tickCount - round.batches[0].tick; round.pendingCount > 0 && age >= 2 && age&(age-1) == 0 {
 			r.sendRound(round)
 		}

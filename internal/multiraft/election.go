@@ -42,7 +42,7 @@ func (h *Host) Campaign(groupID uint32) {
 	h.postToGroup(groupID, func(g *group) {
 		if g.leaderID == raft.None && h.nodeID.Load() != 0 && !g.election.isPreferred {
 			g.election = electionState{isPreferred: true}
-			h.loop.tickFollower(g, false)
+			h.loop.tickFollower(g)
 		} else if g.leaderID == raft.None {
 			g.election.isPreferred, g.election.delayTicks = true, min(g.election.delayTicks, campaignRetryTicks)
 		}
@@ -76,10 +76,9 @@ func (l *eventLoop) updateRole(g *group) {
 	}
 }
 
-func (l *eventLoop) tickFollower(g *group, havePeersChanged bool) {
+func (l *eventLoop) tickFollower(g *group) {
 	if g.leaderID != raft.None {
-		p := l.peers[getNodeID(g.leaderID)]
-		if !havePeersChanged || p == nil || !p.hasChanged || p.isLive && !p.hasRestarted {
+		if !l.hasLeaderFailed(g) {
 			return
 		}
 		l.forgetLeader(g)
@@ -91,6 +90,18 @@ func (l *eventLoop) tickFollower(g *group, havePeersChanged bool) {
 	if g.election.elapsedTicks++; g.election.elapsedTicks > g.election.delayTicks+campaignStaggerTicks*l.computeCandidateRank(g) {
 		l.campaign(g)
 	}
+}
+
+// hasLeaderFailed is called once per tick. A leader that was never live gets a few
+// ticks, because its first append can precede the first exchange of heartbeats.
+func (l *eventLoop) hasLeaderFailed(g *group) bool {
+	p := l.getPeer(getNodeID(g.leaderID))
+	if p.isLive {
+		g.silentLeaderTicks = 0
+		return p.hasRestarted
+	}
+	g.silentLeaderTicks++
+	return p.hasChanged || g.silentLeaderTicks > campaignRetryTicks
 }
 
 // forgetLeader lets g grant pre-votes at once. A live leader's next message undoes it.
@@ -146,7 +157,8 @@ func (l *eventLoop) receivePreVote(g *group, m *incomingMessage) {
 	lastTerm, _ := g.log.Term(lastIndex) // The last index always has a term.
 	if lastTerm < m.logTerm || lastTerm == m.logTerm && lastIndex <= m.index {
 		g.election.elapsedTicks, g.election.delayTicks = 0, max(g.election.delayTicks, campaignRetryTicks)
-	} else if g.election.delayTicks == 0 && g.configuration.isVoter(g.ReplicaID) && !l.refusesLeadership() {
-		l.campaign(g) // The candidate's log is too short to get this replica's vote.
+	} else if g.election.delayTicks == 0 && len(g.configuration.voters) <= 3 && g.configuration.isVoter(g.ReplicaID) && !l.refusesLeadership() {
+		// The candidate's log is too short. With more voters, several would campaign here and split the vote.
+		l.campaign(g)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,8 @@ type group struct {
 	// given to an applier, and at least the first entry of the leader's term.
 	readIndex    atomic.Uint64
 	appliedIndex atomic.Uint64
+	// announcedTerm is the last term for which OnLeaderChange(true) has returned.
+	announcedTerm atomic.Uint64
 	applying     sync.WaitGroup // counts unfinished applyTasks
 	reads        groupReads     // guarded by readTracker.mutex
 
@@ -46,9 +49,10 @@ type group struct {
 	applier         *applier   // runs all of applyTasks
 	applyTasks      []*applyTask
 
-	election   electionState
-	leadership *leadership // nil unless Raft's state is leader
-	desired    desiredMembership
+	election          electionState
+	silentLeaderTicks int
+	leadership        *leadership // nil unless Raft's state is leader
+	desired           desiredMembership
 }
 
 // groupView is an immutable copy of what other goroutines need from the event loop.
@@ -144,6 +148,10 @@ func (l *eventLoop) publishView(g *group) {
 	}
 	l.host.options.Logger.Debug("leadership changed", "group_id", g.GroupID, "is_leader", view.isLeader, "term", view.term)
 	l.host.options.OnLeaderChange(g.GroupID, view.isLeader)
+	if view.isLeader {
+		g.announcedTerm.Store(view.term)
+		l.host.reads.settleRounds()
+	}
 }
 
 // appliedState is stored with a group's keys, in the same batch as the entry that it names.
@@ -158,6 +166,16 @@ func (s appliedState) appendTo(encoded []byte) []byte {
 	c := s.configuration
 	encoded = codec.AppendUints(encoded, appliedStateVersion, s.index, s.term, c.epoch, c.completedEpoch)
 	return codec.AppendList(codec.AppendList(codec.AppendList(encoded, c.voters), c.outgoingVoters), c.learners)
+}
+
+// isValid reports whether Raft can start from s.
+func (s appliedState) isValid() bool {
+	c := s.configuration
+	isSet := func(replicaIDs []uint64) bool {
+		return slices.IsSorted(replicaIDs) && len(slices.Compact(slices.Clone(replicaIDs))) == len(replicaIDs)
+	}
+	return s.index > 0 && s.index < math.MaxInt64 && s.term > 0 && c.isInitialized() && c.replicaIDs[0] != raft.None &&
+		isSet(c.voters) && isSet(c.outgoingVoters) && isSet(c.learners) && !slices.ContainsFunc(c.learners, c.isVoter)
 }
 
 func decodeAppliedState(encoded []byte) (appliedState, error) {
@@ -198,9 +216,8 @@ type raftStorage struct {
 }
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	state, c := s.HardState(), s.group.configuration
-	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit},
-		&raftpb.ConfState{Voters: c.voters, VotersOutgoing: c.outgoingVoters, Learners: c.learners}, nil
+	state := s.HardState()
+	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, s.group.configuration.makeConfState(), nil
 }
 
 // Snapshot returns only a lower bound on the index. sendSnapshot reads the actual state later.

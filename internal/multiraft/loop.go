@@ -334,7 +334,7 @@ func (l *eventLoop) tick() {
 		if g.leadership != nil {
 			l.tickLeader(g, havePeersChanged)
 		} else {
-			l.tickFollower(g, havePeersChanged)
+			l.tickFollower(g)
 		}
 		l.evictEntries(g)
 	}

@@ -27,6 +27,10 @@ func newConfiguration(members *raftpb.ConfState, epoch, completedEpoch uint64) *
 	return &configuration{members.Voters, members.VotersOutgoing, members.Learners, slices.Compact(replicaIDs), epoch, completedEpoch}
 }
 
+func (c *configuration) makeConfState() *raftpb.ConfState {
+	return &raftpb.ConfState{Voters: c.voters, VotersOutgoing: c.outgoingVoters, Learners: c.learners}
+}
+
 func (c *configuration) isInitialized() bool { return len(c.voters) > 0 }
 
 func (c *configuration) isVoter(replicaID uint64) bool {

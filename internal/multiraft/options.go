@@ -77,6 +77,8 @@ type Options struct {
 	NewStateMachine func(groupID uint32) StateMachine
 	// OnLeaderChange, if set, is called when GroupStatus.IsLeader changes. It runs
 	// on the event loop, so it may call only the Host methods that never block.
+	// The call with true precedes the term's first confirmed read, and the call
+	// with false precedes the removal or replacement of the group's keys.
 	OnLeaderChange func(groupID uint32, isLeader bool)
 	Logger         *slog.Logger
 	Registerer     prometheus.Registerer

@@ -144,8 +144,8 @@ func (s *incomingSnapshot) writeRows(decoder *codec.Decoder) (err error) {
 			return newBatchError("snapshot of group %d has a row that is truncated, out of order or out of range", s.next.groupID)
 		}
 		if isFirst {
-			if s.state, err = decodeAppliedState(value); err != nil || !s.state.configuration.isInitialized() {
-				return newBatchError("snapshot of group %d has an invalid applied state: %v", s.next.groupID, err)
+			if s.state, err = decodeAppliedState(value); err != nil || !s.state.isValid() {
+				return errors.Join(newBatchError("snapshot of group %d has an invalid applied state", s.next.groupID), err)
 			}
 		}
 		if err := s.writeRow(key, value); err != nil {
