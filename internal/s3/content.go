@@ -2,10 +2,8 @@ package s3
 
 import (
 	"bytes"
-	"context"
 	"crypto/md5"
 	"encoding/hex"
-	"errors"
 	"hash"
 	"io"
 
@@ -33,13 +31,12 @@ func (l sizeLimit) check(size int64) error {
 // content hashes a request body or a copy source while it streams to the store.
 // Its bytes may be committed only after verify succeeds.
 type content struct {
-	call          *call
-	source        io.Reader
-	size          int64 // as declared, or unknownSize
-	limit         sizeLimit
-	readBytes     int64
-	reservedBytes int64
-	isAtEnd       bool
+	call      *call
+	source    io.Reader
+	size      int64 // as declared, or unknownSize
+	limit     sizeLimit
+	readBytes int64
+	isAtEnd   bool
 
 	pipeline                          digest.Pipeline
 	md5Hash, sha256Hash, checksumHash hash.Hash
@@ -51,36 +48,20 @@ type content struct {
 	trailer *chunked.Reader
 }
 
-// newContent waits for the memory that staging source needs. The caller must call close.
+// newContent refuses a declared size above limit. The caller must call close.
 func (c *call) newContent(source io.Reader, size int64, limit sizeLimit, declared checksum) (*content, error) {
 	if err := limit.check(size); err != nil {
 		return nil, err
 	}
-	b := &content{call: c, source: source, size: size, limit: limit, declared: declared}
+	b := &content{call: c, source: source, size: size, limit: limit, declared: declared, pipeline: digest.Pipeline{Slots: c.pipelineSlots}}
 	b.md5Hash = b.pipeline.Add(md5.New())
 	if declared.algorithm != nil {
 		b.checksumHash = b.pipeline.Add(declared.algorithm.New())
 	}
-	if size == unknownSize {
-		size = limit.bytes
-	}
-	if size > admissionFreeBytes {
-		b.reservedBytes = min(size, maxReservationBytes)
-		ctx, cancel := context.WithTimeout(c.ctx, admissionTimeout)
-		defer cancel()
-		if c.uploadMemory.Acquire(ctx, b.reservedBytes) != nil {
-			return nil, apierror.SlowDown.Errorf("the gateway's upload memory stayed full for %s", admissionTimeout)
-		}
-	}
 	return b, nil
 }
 
-func (b *content) close() {
-	b.pipeline.Close()
-	if b.reservedBytes > 0 {
-		b.call.uploadMemory.Release(b.reservedBytes)
-	}
-}
+func (b *content) close() { b.pipeline.Close() }
 
 func (b *content) Read(destination []byte) (int, error) {
 	if b.isAtEnd {
@@ -91,7 +72,7 @@ func (b *content) Read(destination []byte) (int, error) {
 	}
 	count, err := b.source.Read(destination)
 	b.readBytes += int64(count)
-	b.isAtEnd = errors.Is(err, io.EOF)
+	b.isAtEnd = err == io.EOF //nolint:errorlint // A wrapped io.EOF is a failure.
 	if err := b.limit.check(b.readBytes); err != nil {
 		return 0, err
 	}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/routing"
@@ -42,9 +41,8 @@ type Options struct {
 
 type gateway struct {
 	Options
-	verifier *sigv4.Verifier
-	// uploadMemory admits large uploads, in bytes.
-	uploadMemory    *semaphore.Weighted
+	verifier        *sigv4.Verifier
+	pipelineSlots   chan struct{}
 	requestCount    *prometheus.CounterVec
 	requestDuration *prometheus.HistogramVec
 }
@@ -59,9 +57,9 @@ func NewHandler(options Options) http.Handler {
 	}
 	metrics := promauto.With(options.Registerer)
 	return &gateway{
-		Options:      options,
-		verifier:     sigv4.NewVerifier(options.Region),
-		uploadMemory: semaphore.NewWeighted(uploadMemoryBytes),
+		Options:       options,
+		verifier:      sigv4.NewVerifier(options.Region),
+		pipelineSlots: make(chan struct{}, maxPipelinedUploads),
 		requestCount: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "cpstore_gateway_requests_total",
 			Help: "S3 requests by operation and HTTP status.",

@@ -37,14 +37,9 @@ const (
 	maxListXMLBytes = 4 << 20
 )
 
-// Admission of request bodies. One above admissionFreeBytes reserves its size,
-// up to maxReservationBytes, from uploadMemoryBytes.
-const (
-	admissionFreeBytes  = 256 << 10
-	maxReservationBytes = 32 << 20
-	uploadMemoryBytes   = 4 << 30
-	admissionTimeout    = 30 * time.Second
-)
+// maxPipelinedUploads bounds the uploads whose hashes run concurrently with the
+// transfer, at up to 4 MiB each. The others hash on their own goroutine.
+const maxPipelinedUploads = 64
 
 // validateResource checks a bucket name and, unless it is empty, a key.
 func validateResource(bucket, key string) error {

@@ -51,11 +51,20 @@ func TestCombinationRefusesMissingPartChecksum(t *testing.T) {
 }
 
 func TestPipelineMatchesDirectHashing(t *testing.T) {
+	slots := make(chan struct{}, 1)
+	checkPipeline(t, slots)
+	require.Empty(t, slots)
+	slots <- struct{}{}
+	checkPipeline(t, slots)
+	require.Len(t, slots, 1)
+}
+
+func checkPipeline(t *testing.T, slots chan struct{}) {
 	data := make([]byte, 5<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 	for _, size := range []int{0, 1, 256 << 10, 256<<10 + 1, len(data)} {
 		for _, writeSize := range []int{1000, 256 << 10, len(data)} {
-			var pipeline digest.Pipeline
+			pipeline := digest.Pipeline{Slots: slots}
 			md5Hash, sha256Hash := pipeline.Add(md5.New()), pipeline.Add(sha256.New())
 			scratch := make([]byte, writeSize)
 			for piece := range slices.Chunk(data[:size], writeSize) {

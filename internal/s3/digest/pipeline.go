@@ -11,14 +11,16 @@ const (
 	// inlineBytes are hashed on the writer's goroutine, so a small body starts no goroutine.
 	inlineBytes = 256 << 10
 	blockBytes  = 256 << 10
-	// queueLength bounds the blocks that wait for each hash.
+	// queueLength bounds the blocks that wait for the first hash, which should be the slowest.
 	queueLength = 8
 )
 
 // Pipeline feeds one stream to several hashes. Past inlineBytes, each hash runs
-// on its own goroutine, concurrently with the others and with the writer. The
-// zero value is ready to use.
+// on its own goroutine, concurrently with the others and with the writer.
 type Pipeline struct {
+	// Slots is a semaphore that pipelines share. One that gets no slot stays on the writer's goroutine.
+	Slots chan struct{}
+
 	hashes       []hash.Hash
 	writtenBytes int64
 	block        *buffer.Buffer // partly filled
@@ -34,14 +36,18 @@ func (p *Pipeline) Add(added hash.Hash) hash.Hash {
 
 // Write feeds data to every hash. It does not retain data.
 func (p *Pipeline) Write(data []byte) {
-	if p.writtenBytes += int64(len(data)); p.writtenBytes <= inlineBytes {
+	if p.writtenBytes += int64(len(data)); p.writtenBytes > inlineBytes && p.queue == nil {
+		select {
+		case p.Slots <- struct{}{}:
+			p.startWorkers()
+		default:
+		}
+	}
+	if p.queue == nil {
 		for _, each := range p.hashes {
 			each.Write(data)
 		}
 		return
-	}
-	if p.queue == nil {
-		p.startWorkers()
 	}
 	for len(data) > 0 {
 		if p.block == nil {
@@ -62,7 +68,7 @@ func (p *Pipeline) startWorkers() {
 	p.queue = make(chan *buffer.Buffer, queueLength)
 	tail := p.queue
 	for _, each := range p.hashes {
-		input, output := tail, make(chan *buffer.Buffer, queueLength)
+		input, output := tail, make(chan *buffer.Buffer, 1)
 		p.workers.Go(func() {
 			defer close(output)
 			for block := range input {
@@ -90,4 +96,5 @@ func (p *Pipeline) Close() {
 	close(p.queue)
 	p.workers.Wait()
 	p.block, p.queue = nil, nil
+	<-p.Slots
 }
