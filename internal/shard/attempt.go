@@ -38,8 +38,13 @@ func (r *reader) findOwner(attemptID []byte) *row.Attempt {
 func (t *transaction) saveAttempt(attempt *row.Attempt) {
 	attemptID := attempt.Stripe.AttemptId
 	attempt.Stripe.AttemptId = nil
-	t.setRow(t.makeAttemptKey(attemptID), attempt)
+	t.setAttemptRow(attemptID, attempt)
 	attempt.Stripe.AttemptId = attemptID
+}
+
+func (t *transaction) setAttemptRow(attemptID []byte, attempt *row.Attempt) {
+	t.setRow(t.makeAttemptKey(attemptID), attempt)
+	t.recentAttempts.addID(attemptID)
 }
 
 func (r *reader) hasDeadRow(attemptID []byte) bool {
@@ -48,9 +53,10 @@ func (r *reader) hasDeadRow(attemptID []byte) bool {
 
 // isAttemptPending is the abort fence.
 func (t *transaction) isAttemptPending(attemptID []byte) bool {
-	issuedUnixMs := decodeUnixMilli(attemptID)
-	isDead := issuedUnixMs < t.state.HorizonUnixMs || (issuedUnixMs <= t.newestDeadAttemptMs && t.hasDeadRow(attemptID))
-	return !isDead && !t.getRow(t.makeAttemptKey(attemptID), nil)
+	if decodeUnixMilli(attemptID) < t.state.HorizonUnixMs {
+		return false
+	}
+	return !t.recentAttempts.mayHaveRow(attemptID) || (!t.getRow(t.makeAttemptKey(attemptID), nil) && !t.hasDeadRow(attemptID))
 }
 
 // fenceAttempt returns nil if the entry may accept an attempt that was staged on diskIDs.
@@ -76,9 +82,9 @@ func (t *transaction) abortAttempt(attemptID []byte) {
 }
 
 func (t *transaction) recordDeadAttempt(attemptID []byte) {
-	if issuedUnixMs := decodeUnixMilli(attemptID); issuedUnixMs >= t.state.HorizonUnixMs {
+	if decodeUnixMilli(attemptID) >= t.state.HorizonUnixMs {
 		t.setBytes(t.makeKey(tableDeadAttempts).addBytes(attemptID), nil)
-		t.newestDeadAttemptMs = max(t.newestDeadAttemptMs, issuedUnixMs)
+		t.recentAttempts.addID(attemptID)
 	}
 }
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,8 +34,15 @@ func (r *replica) encodePuts(count int) [][]byte {
 }
 
 func (r *replica) applyInBatches(entries [][]byte) {
-	for ; len(entries) > 0; entries = entries[min(32, len(entries)):] {
-		r.applyEntries(entries[:min(32, len(entries))]...)
+	r.nowUnixMs = testStartUnixMs
+	for second := range slices.Chunk(entries, 20_000) {
+		for batch := range slices.Chunk(second, 32) {
+			r.applyEntries(batch...)
+		}
+		// The tick follows the wall clock without expiring a read lease.
+		r.nowUnixMs += 1000
+		r.shard.state.ClockUnixMs = r.nowUnixMs
+		r.applyTick(0)
 	}
 }
 

@@ -15,7 +15,7 @@ func TestUploadRenewalExemptsNoAttemptFromHorizon(t *testing.T) {
 	uploadID := r.createUpload("key", false)
 	stripe := r.newStripe("key")
 	r.requireSuccess(newAbortAttempt(stripe.AttemptId))
-	r.renewDuring(pastRetentionMs, "key", uploadID, nil)
+	r.renewDuring(pastRetentionMs, uploadID, nil)
 	require.Empty(t, r.dumpRows(tableState, tableUploads, tableStageTimers), "the abort record has expired")
 	r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, newCommand("key", &protocol.AttachAttempt{UploadId: uploadID, PartId: r.newUUID(), Stripe: stripe}))
 }
@@ -24,8 +24,8 @@ func TestUploadRenewalExemptsNoWriteFromHorizon(t *testing.T) {
 	r := newReplica(t)
 	first, uploadID := r.newPut("key"), r.createUpload("key", false)
 	r.requireOutcome(kindCommitted, first)
-	part, _ := r.uploadPart("key", uploadID, 1, 1)
-	r.renewDuring(pastRetentionMs, "key", uploadID, nil)
+	part, _ := r.uploadPart(uploadID, 1, 1)
+	r.renewDuring(pastRetentionMs, uploadID, nil)
 	second := r.newCompletion("key", uploadID, part)
 	second.GetCommit().Write = first.GetCommit().Write
 	r.requireRefusal(protocol.Code_WRITE_ID_EXPIRED, second)
@@ -55,14 +55,14 @@ func TestOutcomeExpiresByIssueTimeNotByRecordAge(t *testing.T) {
 func TestReplacedCopyOutlivesReadLease(t *testing.T) {
 	r := newReplica(t)
 	stripe, _ := r.putObject("key")
-	r.requireSuccess(r.newReplace("key", stripe, 4))
+	r.requireSuccess(r.newReplace(stripe, 4))
 	r.advanceTime(testLeaseMs)
-	r.requireVerdict(verdictKeep, stripe, r.lookUpStripe("key"))
+	r.requireVerdict(verdictKeep, stripe, r.lookUpStripe())
 	require.Empty(t, r.drainDeletes())
 	r.advanceTime(pastLeaseMs - testLeaseMs)
 	require.Equal(t, listCopies(stripe)[:1], r.drainDeletes())
 	require.Equal(t, verdictDead, r.getVerdict(listCopies(stripe)[0]))
-	r.requireVerdict(verdictKeep, r.lookUpStripe("key"))
+	r.requireVerdict(verdictKeep, r.lookUpStripe())
 }
 
 func TestSupersededVersionOutlivesReadLease(t *testing.T) {
@@ -80,13 +80,13 @@ func TestSupersededVersionOutlivesReadLease(t *testing.T) {
 func TestExtendReadReturnsPresentLocations(t *testing.T) {
 	r := newReplica(t)
 	stripe, version := r.putObject("key")
-	r.requireSuccess(r.newReplace("key", stripe, 4))
+	r.requireSuccess(r.newReplace(stripe, 4))
 	r.advanceTime(pastLeaseMs)
 	moved := r.requireSuccess(newExtendRead("key", version)).Lookup.Stripes[0]
 	require.Equal(t, []uint32{4, 2, 3}, moved.DiskIds)
 
 	r.putObject("key")
-	r.requireSuccess(r.newReplace("key", moved, 5))
+	r.requireSuccess(r.newReplace(moved, 5))
 	moved = r.requireSuccess(newExtendRead("key", version)).Lookup.Stripes[0]
 	require.Equal(t, []uint32{5, 2, 3}, moved.DiskIds)
 	r.requireVerdict(verdictKeep, moved)
@@ -121,17 +121,17 @@ func TestExtendReadPostponesCondemnation(t *testing.T) {
 func TestReplaceMatchesFragmentIDAndDisk(t *testing.T) {
 	r := newReplica(t)
 	stripe, _ := r.putObject("key")
-	first, delayed := r.newReplace("key", stripe, 4), r.newReplace("key", stripe, 5)
+	first, delayed := r.newReplace(stripe, 4), r.newReplace(stripe, 5)
 	r.requireSuccess(first)
-	r.requireSuccess(r.newReplace("key", r.lookUpStripe("key"), 1))
-	current := r.lookUpStripe("key")
+	r.requireSuccess(r.newReplace(r.lookUpStripe(), 1))
+	current := r.lookUpStripe()
 	require.Equal(t, stripe.DiskIds, current.DiskIds)
 	r.requireSuccess(first)
 	r.advanceTime(pastLeaseMs)
 	r.drainDeletes()
 	r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, first)
 	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, delayed)
-	require.True(t, HasSameLocations(current, r.lookUpStripe("key")))
+	require.True(t, HasSameLocations(current, r.lookUpStripe()))
 	r.requireVerdict(verdictKeep, current)
 }
 
@@ -180,7 +180,7 @@ func TestReplaceCannotReuseFragmentID(t *testing.T) {
 	r := newReplica(t)
 	stripe, _ := r.putObject("key")
 	require.Equal(t, verdictDead, r.getVerdict(fragmentCopy{4, stripe.FragmentID(0)}), "a hedged copy")
-	replace := r.newReplace("key", stripe, 4)
+	replace := r.newReplace(stripe, 4)
 	replace.GetReplaceFragments().AttemptId = stripe.AttemptId
 	r.requireRefusal(protocol.Code_INVALID_ARGUMENT, replace)
 }
@@ -188,10 +188,10 @@ func TestReplaceCannotReuseFragmentID(t *testing.T) {
 func TestReplaceAfterAbortIsRefused(t *testing.T) {
 	r := newReplica(t)
 	stripe, _ := r.putObject("key")
-	replace := r.newReplace("key", stripe, 4)
+	replace := r.newReplace(stripe, 4)
 	r.requireSuccess(newAbortAttempt(replace.GetReplaceFragments().AttemptId))
 	r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, replace)
-	require.True(t, HasSameLocations(stripe, r.lookUpStripe("key")))
+	require.True(t, HasSameLocations(stripe, r.lookUpStripe()))
 }
 
 func TestCommitOfWriteBelowHorizonIsRefused(t *testing.T) {

@@ -77,7 +77,7 @@ func (m *model) deliverCommand(command *protocol.Command) {
 	result := m.apply(command)
 	require.NotEqual(m.t, protocol.Code_INVALID_ARGUMENT, result.Error.GetCode(), result.Error.GetMessage())
 	if attach := command.GetAttachAttempt(); attach != nil && result.Error == nil {
-		m.attached[fmt.Sprint(attach.PartId, attach.Stripe.Offset)] = attach.Stripe.AttemptId
+		m.attached[fmt.Sprintf("%x %d", attach.PartId, attach.Stripe.Offset)] = attach.Stripe.AttemptId
 	}
 	if result.Outcome != nil {
 		m.checkOutcome(command, result.Outcome)
@@ -108,7 +108,7 @@ func (m *model) checkOutcome(command *protocol.Command, outcome *protocol.Outcom
 	}
 	for _, part := range commit.GetParts() {
 		for offset := uint64(0); offset < part.Size; offset += testStripeSize {
-			object.attemptIDs = append(object.attemptIDs, m.attached[fmt.Sprint(part.PartId, offset)])
+			object.attemptIDs = append(object.attemptIDs, m.attached[fmt.Sprintf("%x %d", part.PartId, offset)])
 		}
 	}
 	if m.objects[command.Key] = object; deletion != nil {

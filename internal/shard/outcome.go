@@ -54,6 +54,9 @@ func (t *transaction) findOutcome(write writeRecord) (*row.Outcome, *protocol.Er
 		return nil, newWriteExpiredError(write)
 	}
 	futureError := t.checkIssueTime("write", write.id, write.issuedUnixMs)
+	if write.isV7 && !t.recentWrites.mayHaveRow(write.id) {
+		return nil, futureError
+	}
 	recorded := &row.Outcome{}
 	if !t.getRow(write.key, recorded) {
 		return nil, futureError
@@ -83,7 +86,9 @@ func (t *transaction) replayOutcome(write writeRecord, fingerprint uint64) (isDe
 func (t *transaction) recordOutcome(write writeRecord, fingerprint uint64, outcome *protocol.Outcome) {
 	t.result.Outcome = outcome
 	recorded := &row.Outcome{Outcome: outcome, Fingerprint: fingerprint}
-	if !write.isV7 {
+	if write.isV7 {
+		t.recentWrites.addID(write.id)
+	} else {
 		recorded.IssuedUnixMs = write.issuedUnixMs
 		t.setBytes(t.makeExpiryKey(write, write.issuedUnixMs), nil)
 	}

@@ -58,7 +58,7 @@ func (t *transaction) applyReplaceFragments(replace *protocol.ReplaceFragments) 
 	t.queueGarbage(t.index, &row.Garbage{AttemptId: originalID})
 	attempt.Stripe = relocateFragments(attempt.Stripe, replace)
 	t.saveAttempt(attempt)
-	t.setRow(t.makeAttemptKey(replace.AttemptId), &row.Attempt{OriginalAttemptId: originalID})
+	t.setAttemptRow(replace.AttemptId, &row.Attempt{OriginalAttemptId: originalID})
 	if attempt.Key != "" {
 		t.updateEmbeddedStripe(attempt)
 	}

@@ -216,9 +216,9 @@ func (r *replica) newDelete(key string) *protocol.Command {
 	return newCommand(key, &protocol.Delete{Write: r.newWrite()})
 }
 
-// newReplace moves fragment 0 of a stripe of key to a disk.
-func (r *replica) newReplace(key string, expected *protocol.Stripe, diskID uint32) *protocol.Command {
-	return newCommand("", &protocol.ReplaceFragments{Expected: expected, AttemptId: r.newAttemptID(key), FragmentIndexes: []uint32{0}, DiskIds: []uint32{diskID}})
+// newReplace moves fragment 0 of a stripe to a disk.
+func (r *replica) newReplace(expected *protocol.Stripe, diskID uint32) *protocol.Command {
+	return newCommand("", &protocol.ReplaceFragments{Expected: expected, AttemptId: r.newAttemptID("key"), FragmentIndexes: []uint32{0}, DiskIds: []uint32{diskID}})
 }
 
 func newAbortAttempt(attemptID []byte) *protocol.Command {
@@ -254,8 +254,8 @@ func (r *replica) lookUpRange(key string, offset, length uint64) *protocol.Looku
 	return response
 }
 
-func (r *replica) lookUpStripe(key string) *protocol.Stripe {
-	return r.lookUpRange(key, 0, 1).Stripes[0]
+func (r *replica) lookUpStripe() *protocol.Stripe {
+	return r.lookUpRange("key", 0, 1).Stripes[0]
 }
 
 // fragmentCopy is one fragment ID on one disk.

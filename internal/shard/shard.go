@@ -65,9 +65,9 @@ type Shard struct {
 	stats                  Stats
 	deleteQueues           map[uint32]DeleteQueue
 	hasDeleteQueuesChanged bool
-	// newestDeadAttemptMs is at least the issue time of every row in tableDeadAttempts.
-	newestDeadAttemptMs int64
-	changedKeys         []ChangedKey
+	recentAttempts         recentIDs
+	recentWrites           recentIDs
+	changedKeys            []ChangedKey
 }
 
 // New returns a shard that is ready for Load.
@@ -87,7 +87,7 @@ func (s *Shard) Load(source pebble.Reader) error {
 	for len(s.state.Cursors) < len(queueTables) {
 		s.state.Cursors = append(s.state.Cursors, &row.Cursor{})
 	}
-	s.newestDeadAttemptMs = r.findNewestTime(tableDeadAttempts, r.makeKey(tableDeadAttempts).computeEnd())
+	s.recentAttempts, s.recentWrites = loadRecentIDs(r, tableAttempts, tableDeadAttempts), loadRecentIDs(r, tableOutcomesV7)
 	s.loadBuckets(r)
 	s.loadDisks(r)
 	if r.err != nil {

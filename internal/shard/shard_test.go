@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -97,7 +98,7 @@ func TestSealOrdersGenerationsAndAbortsUploads(t *testing.T) {
 		return newCommand("", &protocol.SealBucket{Generation: generation})
 	}
 	unseal, put := newCommand("", &protocol.UnsealBucket{Generation: 1}), r.newPut("key")
-	_, stripes := r.uploadPart("key", r.createUpload("key", true), 1, 1)
+	_, stripes := r.uploadPart(r.createUpload("key", true), 1, 1)
 	r.requireOutcome(kindCommitted, put)
 	r.requireRefusal(protocol.Code_BUCKET_NOT_EMPTY, newSeal(1))
 	r.requireOutcome(kindCommitted, r.newDelete("key"))
@@ -126,8 +127,8 @@ func TestFencedDiskAcceptsNoNewFragment(t *testing.T) {
 	stripe, _ := r.putObject("key")
 	r.requireSuccess(newCommand("", &protocol.FenceDisks{DrainingDiskIds: []uint32{1, 4}}))
 	r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, r.newPut("key"))
-	r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, r.newReplace("key", stripe, 4))
-	r.requireSuccess(r.newReplace("key", stripe, 5))
+	r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, r.newReplace(stripe, 4))
+	r.requireSuccess(r.newReplace(stripe, 5))
 	records, _, err := r.shard.ScanStripes(r.db, nil, 10)
 	require.NoError(t, err)
 	require.Equal(t, []uint32{1}, records[0].RetiredDiskIDs)
@@ -258,9 +259,9 @@ func FuzzApply(f *testing.F) {
 	populate := func(r *replica) []*protocol.Command {
 		stripe, version := r.putObject("key")
 		uploadID := r.createUpload("key", true)
-		part, _ := r.uploadPart("key", uploadID, 1, 2)
+		part, _ := r.uploadPart(uploadID, 1, 2)
 		return []*protocol.Command{
-			r.newPut("key"), r.newDelete("key"), newResolve(r.newPut("key")), r.newReplace("key", stripe, 4), r.newTick(1000),
+			r.newPut("key"), r.newDelete("key"), newResolve(r.newPut("key")), r.newReplace(stripe, 4), r.newTick(1000),
 			newExtendRead("key", version), r.newAttach("key", uploadID, r.newUUID(), 0), newFinishPart("key", uploadID, part),
 			r.newCompletion("key", uploadID, part), newCreateUpload("key", r.newUUID(), false), newAbortAttempt(stripe.AttemptId),
 			newCommand("key", &protocol.Commit{}), newCommand("key", &protocol.CreateUpload{}), newCommand("", &protocol.ReplaceFragments{}),
@@ -282,4 +283,21 @@ func FuzzApply(f *testing.F) {
 			r.requireVerdict(verdictKeep, object.Stripes...)
 		}
 	})
+}
+
+func TestRecentIDsNeverDenyAnAddedID(t *testing.T) {
+	r := newReplica(t)
+	var ids [][]byte
+	for index := range maxRecentIDs + 5000 {
+		r.nowUnixMs = testStartUnixMs + int64(index/10+index%7*300)
+		ids = append(ids, r.newUUID())
+		r.shard.recentWrites.addID(ids[index])
+		if index == 1000 {
+			r.shard.recentWrites.evictBefore(testStartUnixMs + 700)
+		}
+	}
+	require.LessOrEqual(t, r.shard.recentWrites.count, maxRecentIDs)
+	require.False(t, slices.ContainsFunc(ids, func(id []byte) bool { return !r.shard.recentWrites.mayHaveRow(id) }))
+	r.nowUnixMs += 10_000
+	require.False(t, r.shard.recentWrites.mayHaveRow(r.newUUID()))
 }

@@ -49,6 +49,8 @@ func (t *transaction) applyTick(tick *protocol.Tick) {
 		t.advanceHorizon()
 		t.trimQueues()
 	}
+	t.recentAttempts.evictBefore(state.ClockUnixMs - recentWindowMs)
+	t.recentWrites.evictBefore(state.ClockUnixMs - recentWindowMs)
 	t.expireOutcomes()
 	t.expireTimers(queueStageTimers, tick.StageTimeoutMs)
 	t.expireTimers(queueMultipartTimers, tick.MultipartTimeoutMs)

@@ -26,11 +26,11 @@ func (r *replica) newAttach(key string, uploadID, partID []byte, offset uint64) 
 }
 
 // attachPart attaches the stripes of a new part without finishing it.
-func (r *replica) attachPart(key string, uploadID []byte, number uint32, stripeCount int) (*protocol.Part, []*protocol.Stripe) {
+func (r *replica) attachPart(uploadID []byte, number uint32, stripeCount int) (*protocol.Part, []*protocol.Stripe) {
 	part := &protocol.Part{Number: number, PartId: r.newUUID()}
 	var stripes []*protocol.Stripe
 	for range stripeCount {
-		attach := r.newAttach(key, uploadID, part.PartId, part.Size)
+		attach := r.newAttach("key", uploadID, part.PartId, part.Size)
 		r.requireSuccess(attach)
 		stripes = append(stripes, attach.GetAttachAttempt().Stripe)
 		part.Size += testStripeSize
@@ -42,9 +42,9 @@ func newFinishPart(key string, uploadID []byte, part *protocol.Part) *protocol.C
 	return newCommand(key, &protocol.FinishPart{UploadId: uploadID, Part: part})
 }
 
-func (r *replica) uploadPart(key string, uploadID []byte, number uint32, stripeCount int) (*protocol.Part, []*protocol.Stripe) {
-	part, stripes := r.attachPart(key, uploadID, number, stripeCount)
-	r.requireSuccess(newFinishPart(key, uploadID, part))
+func (r *replica) uploadPart(uploadID []byte, number uint32, stripeCount int) (*protocol.Part, []*protocol.Stripe) {
+	part, stripes := r.attachPart(uploadID, number, stripeCount)
+	r.requireSuccess(newFinishPart("key", uploadID, part))
 	return part, stripes
 }
 
@@ -56,10 +56,10 @@ func (r *replica) newCompletion(key string, uploadID []byte, parts ...*protocol.
 	return newCommand(key, &protocol.Commit{Write: r.newWrite(), Object: object, UploadId: uploadID, Parts: parts})
 }
 
-func (r *replica) renewDuring(durationMs int, key string, uploadID, partID []byte) {
+func (r *replica) renewDuring(durationMs int, uploadID, partID []byte) {
 	for ; durationMs > 0; durationMs -= testStageTimeoutMs {
 		r.advanceTime(testStageTimeoutMs)
-		r.requireSuccess(newCommand(key, &protocol.RenewUpload{UploadId: uploadID, PartId: partID}))
+		r.requireSuccess(newCommand("key", &protocol.RenewUpload{UploadId: uploadID, PartId: partID}))
 	}
 }
 
@@ -69,7 +69,7 @@ func TestLookupReturnsExactlyOverlappingStripes(t *testing.T) {
 	var parts []*protocol.Part
 	var stripes []*protocol.Stripe
 	for index, stripeCount := range []int{0, 3, 0, 1, 2, 0} {
-		part, partStripes := r.uploadPart("key", uploadID, uint32(2*index+1), stripeCount)
+		part, partStripes := r.uploadPart(uploadID, uint32(2*index+1), stripeCount)
 		parts, stripes = append(parts, part), append(stripes, partStripes...)
 	}
 	r.requireOutcome(kindCommitted, r.newCompletion("key", uploadID, parts...))
@@ -92,7 +92,7 @@ func TestLookupReturnsExactlyOverlappingStripes(t *testing.T) {
 func TestLargeObjectIsPagedAndCondemnedOverSeveralTicks(t *testing.T) {
 	r := newReplica(t)
 	uploadID := r.createUpload("key", false)
-	part, stripes := r.uploadPart("key", uploadID, 1, 2*maxRowsPerQueue+1)
+	part, stripes := r.uploadPart(uploadID, 1, 2*maxRowsPerQueue+1)
 	r.requireOutcome(kindCommitted, r.newCompletion("key", uploadID, part))
 	require.Len(t, r.lookUpRange("key", 0, wholeObject).Stripes, protocol.MaxLookupStripes)
 	objects, _, err := r.shard.ScanObjects(r.db, nil, 1)
@@ -111,10 +111,10 @@ func TestLargeObjectIsPagedAndCondemnedOverSeveralTicks(t *testing.T) {
 func TestReplacedAndUnusedPartsAreCondemnedWithoutLease(t *testing.T) {
 	r := newReplica(t)
 	uploadID := r.createUpload("key", true)
-	replaced, replacedStripes := r.uploadPart("key", uploadID, 1, 2)
-	used, usedStripes := r.uploadPart("key", uploadID, 1, 1)
-	_, unusedStripes := r.uploadPart("key", uploadID, 2, 1)
-	_, unfinishedStripes := r.attachPart("key", uploadID, 3, 1)
+	replaced, replacedStripes := r.uploadPart(uploadID, 1, 2)
+	used, usedStripes := r.uploadPart(uploadID, 1, 1)
+	_, unusedStripes := r.uploadPart(uploadID, 2, 1)
+	_, unfinishedStripes := r.attachPart(uploadID, 3, 1)
 
 	r.requireSuccess(newFinishPart("key", uploadID, replaced))
 	r.requireRefusal(protocol.Code_INVALID_PART, r.newAttach("key", uploadID, replaced.PartId, 0))
@@ -167,14 +167,14 @@ func TestAbortedUploadIsNeverCreatedAgain(t *testing.T) {
 
 func TestIdleUploadsAndPartsExpire(t *testing.T) {
 	r := newReplica(t)
-	_, nativeStripes := r.uploadPart("key", r.createUpload("key", false), 1, 1)
+	_, nativeStripes := r.uploadPart(r.createUpload("key", false), 1, 1)
 	uploadID := r.createUpload("key", true)
-	_, finishedStripes := r.uploadPart("key", uploadID, 1, 1)
-	idle, idleStripes := r.attachPart("key", uploadID, 2, 1)
-	renewed, renewedStripes := r.attachPart("key", uploadID, 3, 1)
-	r.renewDuring(testStageTimeoutMs, "key", uploadID, renewed.PartId)
+	_, finishedStripes := r.uploadPart(uploadID, 1, 1)
+	idle, idleStripes := r.attachPart(uploadID, 2, 1)
+	renewed, renewedStripes := r.attachPart(uploadID, 3, 1)
+	r.renewDuring(testStageTimeoutMs, uploadID, renewed.PartId)
 	require.Empty(t, r.drainDeletes())
-	r.renewDuring(2*testMultipartMs, "key", uploadID, renewed.PartId)
+	r.renewDuring(2*testMultipartMs, uploadID, renewed.PartId)
 	require.ElementsMatch(t, listCopies(nativeStripes[0], idleStripes[0]), r.drainDeletes())
 	r.requireRefusal(protocol.Code_INVALID_PART, newFinishPart("key", uploadID, idle))
 
@@ -187,7 +187,7 @@ func TestOnlyMultipartUploadSurvivesFailedPrecondition(t *testing.T) {
 	for isMultipart, expected := range map[bool]protocol.Verdict{false: verdictDead, true: verdictKeep} {
 		r := newReplica(t)
 		uploadID := r.createUpload("key", isMultipart)
-		part, stripes := r.uploadPart("key", uploadID, 1, 2)
+		part, stripes := r.uploadPart(uploadID, 1, 2)
 		completion := r.newCompletion("key", uploadID, part)
 		completion.GetCommit().Condition = &protocol.Condition{IfExists: true}
 		r.requireOutcome(kindFailed, completion)
@@ -221,9 +221,9 @@ func TestListPartsPagesFinishedParts(t *testing.T) {
 	r := newReplica(t)
 	uploadID := r.createUpload("key", true)
 	for _, number := range []uint32{300, 255, 256} {
-		r.uploadPart("key", uploadID, number, 1)
+		r.uploadPart(uploadID, number, 1)
 	}
-	r.attachPart("key", uploadID, 400, 1)
+	r.attachPart(uploadID, 400, 1)
 	for afterNumber, expected := range map[uint32]uint32{0: 255, 255: 256, 256: 300} {
 		response, err := r.shard.ListParts(r.db, &protocol.ListPartsRequest{BucketId: testBucketID, Key: "key", UploadId: uploadID, AfterNumber: afterNumber, Limit: 1})
 		require.NoError(t, err)
