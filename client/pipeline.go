@@ -86,7 +86,7 @@ func (p *partPipeline) run(parent context.Context, firstStripe stripeData) (*pro
 	cancel()
 	renewer.Wait()
 	checksum := hasher.Sum128().Bytes()
-	return &protocol.Part{PartId: p.partID, Size: uint64(p.source.offset), Checksum: checksum[:]}, firstErr
+	return &protocol.Part{PartId: p.partID, Size: uint64(p.source.offset), Checksum: checksum[:]}, replaceSentinel(firstErr, ErrInvalidPart, ErrAttemptExpired)
 }
 
 func (p *partPipeline) attachStripe(ctx context.Context, data stripeData) error {
@@ -123,7 +123,8 @@ func (p *partPipeline) renewUntilDone(ctx context.Context) error {
 		case <-time.After(interval):
 		}
 		operation := &protocol.Command_RenewUpload{RenewUpload: &protocol.RenewUpload{UploadId: p.uploadID, PartId: p.partID}}
-		if _, err := p.client.proposeCommand(ctx, p.target, &protocol.Command{Operation: operation}, ErrUnavailable); errors.Is(err, ErrUploadNotFound) {
+		_, err := p.client.proposeCommand(ctx, p.target, &protocol.Command{Operation: operation}, ErrUnavailable)
+		if errors.Is(err, ErrUploadNotFound) || errors.Is(err, ErrInvalidPart) {
 			return err
 		}
 	}

@@ -122,14 +122,17 @@ func (b *batch) checkDeadline(ctx context.Context, timeout time.Duration) error 
 	return context.Cause(ctx)
 }
 
-// recordSuccess reports the latency of a finished operation, and the servers that lost against a hedge.
+// recordSuccess reports the latency of a finished operation, and the servers that lost against a hedge by a wide margin.
 func (b *batch) recordSuccess(requestBytes int) {
 	var maxLatency time.Duration
 	for _, call := range b.calls {
-		if call.isInFlight && call.isHedged {
-			b.tracker.addSuspect(suspectKey{nodeID: call.nodeID})
-		} else if !call.isInFlight && call.err == nil {
+		if !call.isInFlight && call.err == nil {
 			maxLatency = max(maxLatency, call.latency)
+		}
+	}
+	for _, call := range b.calls {
+		if call.isInFlight && call.isHedged && time.Since(call.startedAt) > outlierFactor*maxLatency {
+			b.tracker.addSuspect(suspectKey{nodeID: call.nodeID})
 		}
 	}
 	b.tracker.recordSuccess(requestBytes, len(b.calls), maxLatency)

@@ -23,7 +23,9 @@ const (
 	// Every requestsPerHedge requests pay for one hedged request, and at most maxHedgeBurst accumulate.
 	requestsPerHedge = 20
 	maxHedgeBurst    = 32
-	suspectDuration  = time.Second
+	// A server whose hedged request took outlierFactor times as long as the others is avoided for suspectDuration.
+	outlierFactor   = 2
+	suspectDuration = time.Second
 	// Size classes end at 64 KiB, 256 KiB, 1 MiB and 4 MiB.
 	sizeClassCount = 4
 )
