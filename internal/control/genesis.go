@@ -1,0 +1,38 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// NewGenesis returns the map of epoch 1. The result does not depend on the order of metadataNodes,
+// whose IDs follow the order of their names. With fewer nodes than replica_count, each group starts
+// with one replica per node.
+func NewGenesis(settings *protocol.Settings, metadataNodes []*protocol.Node, adminKey *protocol.AccessKey) *protocol.ClusterMap {
+	genesis := (&protocol.ClusterMap{Epoch: 1, Settings: settings, Nodes: metadataNodes, Keys: []*protocol.AccessKey{adminKey}}).CloneVT()
+	genesis.Keys[0].IsAdmin = true
+	slices.SortFunc(genesis.Nodes, func(a, b *protocol.Node) int { return cmp.Compare(a.Name, b.Name) })
+	for index, node := range genesis.Nodes {
+		node.Id = uint32(index + 1)
+		node.Role = protocol.Role_ROLE_METADATA
+		node.Machine = cmp.Or(node.Machine, node.Name)
+	}
+	for shardID := range settings.ShardCount {
+		genesis.Groups = append(genesis.Groups, &protocol.Group{Id: shardID})
+	}
+	genesis.Groups = append(genesis.Groups, &protocol.Group{Id: protocol.ControlGroupID})
+
+	balancer := newBalancer(&draft{ClusterMap: genesis}, genesis.Nodes)
+	for _, group := range genesis.Groups {
+		for range settings.ReplicaCount {
+			if node := balancer.chooseNode(group, group.Replicas); node != nil {
+				balancer.addReplica(group, node)
+			}
+		}
+		balancer.assignLeader(group, group.Replicas)
+	}
+	stampRecords(genesis)
+	return genesis
+}

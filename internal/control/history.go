@@ -1,0 +1,115 @@
+package control
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	sampleInterval = 5 * time.Second
+	maxSampleCount = 180
+)
+
+// history turns the counters in successive heartbeats into rates and latency percentiles.
+type history struct {
+	// samples is replaced, never modified, so readers may retain it.
+	samples       []*protocol.ActivitySample
+	intervalStart time.Time
+	totals        intervalTotals
+}
+
+type intervalTotals struct {
+	commitCount, lookupCount, repairedBytes, reclaimedBytes uint64
+	commitLatencies, lookupLatencies                        latencyHistogram
+}
+
+// latencyHistogram has the buckets of Activity.commit_latency_counts.
+type latencyHistogram [40]uint64
+
+// computeIncrease returns how far a counter advanced. A counter that decreased was reset to 0.
+func computeIncrease(previous, current uint64) uint64 {
+	if current < previous {
+		return current
+	}
+	return current - previous
+}
+
+func (h *latencyHistogram) addIncrease(previous, current []uint64) {
+	for index, count := range current[:min(len(current), len(h))] {
+		if index < len(previous) {
+			count = computeIncrease(previous[index], count)
+		}
+		h[index] += count
+	}
+}
+
+// computeQuantile returns the upper bound, in microseconds, of the bucket that holds a quantile, or 0 without requests.
+func (h *latencyHistogram) computeQuantile(quantile float64) uint64 {
+	var totalCount, cumulativeCount uint64
+	for _, count := range h {
+		totalCount += count
+	}
+	for index, count := range h {
+		cumulativeCount += count
+		if count > 0 && float64(cumulativeCount) >= math.Ceil(quantile*float64(totalCount)) {
+			return 1 << index
+		}
+	}
+	return 0
+}
+
+// addProgress adds the work that a node did between two heartbeats to the present interval.
+func (h *history) addProgress(previous, current *protocol.HeartbeatRequest) {
+	before, after := previous.Activity, current.Activity
+	h.totals.commitCount += computeIncrease(before.GetCommitCount(), after.GetCommitCount())
+	h.totals.lookupCount += computeIncrease(before.GetLookupCount(), after.GetLookupCount())
+	h.totals.commitLatencies.addIncrease(before.GetCommitLatencyCounts(), after.GetCommitLatencyCounts())
+	h.totals.lookupLatencies.addIncrease(before.GetLookupLatencyCounts(), after.GetLookupLatencyCounts())
+	for _, disk := range current.Disks {
+		if old := findRecord(previous.Disks, func(old *protocol.DiskReport) bool { return old.DiskId == disk.DiskId }); old != nil {
+			h.totals.reclaimedBytes += computeIncrease(old.ReclaimedBytes, disk.ReclaimedBytes)
+		}
+	}
+	for _, group := range current.Groups {
+		if group.Repair.GetRepairedBytes() > 0 {
+			old := findRecord(previous.Groups, func(old *protocol.GroupReport) bool { return old.GroupId == group.GroupId })
+			h.totals.repairedBytes += computeIncrease(old.GetRepair().GetRepairedBytes(), group.Repair.RepairedBytes)
+		}
+	}
+}
+
+// sample appends a sample if sampleInterval has passed. It discards an interval that spans a pause or a loss of leadership.
+func (h *history) sample(observed *observation, wallTime time.Time) {
+	elapsed := time.Since(h.intervalStart)
+	if elapsed < sampleInterval-planInterval/2 {
+		return
+	}
+	totals, seconds := h.totals, elapsed.Seconds()
+	h.intervalStart, h.totals = time.Now(), intervalTotals{}
+	if elapsed > 2*sampleInterval {
+		return
+	}
+	sample := &protocol.ActivitySample{
+		UnixMs:                  wallTime.UnixMilli(),
+		CommitsPerSecond:        float64(totals.commitCount) / seconds,
+		LookupsPerSecond:        float64(totals.lookupCount) / seconds,
+		CommitP50Us:             totals.commitLatencies.computeQuantile(0.5),
+		CommitP99Us:             totals.commitLatencies.computeQuantile(0.99),
+		LookupP50Us:             totals.lookupLatencies.computeQuantile(0.5),
+		LookupP99Us:             totals.lookupLatencies.computeQuantile(0.99),
+		RepairedBytesPerSecond:  float64(totals.repairedBytes) / seconds,
+		ReclaimedBytesPerSecond: float64(totals.reclaimedBytes) / seconds,
+	}
+	for _, report := range observed.groupReports {
+		sample.DegradedStripeCount += report.Repair.GetDegradedStripeCount()
+	}
+	oldestUnixMs := wallTime.Add(-maxSampleCount * sampleInterval).UnixMilli()
+	kept := slices.Clone(h.samples[max(0, len(h.samples)-maxSampleCount+1):])
+	kept = slices.DeleteFunc(kept, func(old *protocol.ActivitySample) bool {
+		return old.UnixMs < oldestUnixMs || old.UnixMs >= sample.UnixMs
+	})
+	h.samples = append(kept, sample) //nolint:gocritic // kept is a private copy of h.samples.
+}

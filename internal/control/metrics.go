@@ -1,0 +1,64 @@
+package control
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// metrics exports cluster-wide gauges from the control leader. The other servers export none of them,
+// so each has one series at a time, and its absence means that there is no leader.
+type metrics struct {
+	status atomic.Pointer[protocol.ClusterStatus]
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	m := new(metrics)
+	if registerer != nil {
+		registerer.MustRegister(m)
+	}
+	return m
+}
+
+// setStatus replaces the exported state; nil withdraws it.
+func (m *metrics) setStatus(status *protocol.ClusterStatus) { m.status.Store(status) }
+
+// Describe sends nothing, which makes this an unchecked collector: its series come and go with leadership.
+func (m *metrics) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (m *metrics) Collect(output chan<- prometheus.Metric) {
+	clusterStatus := m.status.Load()
+	if clusterStatus == nil {
+		return
+	}
+	status := admin.Summarize(clusterStatus)
+	for _, gauge := range []struct {
+		name, help string
+		value      float64
+	}{
+		{"map_epoch", "Epoch of the cluster map.", float64(status.Epoch)},
+		{"under_replicated_shards", "Raft groups with a replica that is down or not yet a caught-up voter.", float64(status.UnderReplicatedShardCount)},
+		{"leaderless_shards", "Raft groups without a recent report from a leader.", float64(status.LeaderlessShardCount)},
+		{"objects", "Objects in the shards that have a leader.", float64(status.ObjectCount)},
+		{"object_bytes", "Size of the objects in the shards that have a leader.", float64(status.ObjectBytes)},
+		{"degraded_stripes", "Stripes known to lack a fragment.", float64(status.DegradedStripeCount)},
+		{"unreadable_stripes", "Stripes with fewer than k reachable fragments.", float64(status.UnreadableStripeCount)},
+		{"nodes", "Nodes that are not removed.", float64(len(status.Nodes))},
+		{"down_nodes", "Nodes whose heartbeats have stopped.", float64(status.DownNodeCount)},
+		{"offline_disks", "Disks that their running server cannot use.", float64(status.Capacity.OfflineDiskCount)},
+		{"lost_disks", "Disks whose fragments are rebuilt elsewhere because of an outage.", float64(status.Repair.LostDiskCount)},
+		{"draining_disks", "Disks that are being emptied for removal.", float64(status.Repair.DrainingDiskCount)},
+		{"capacity_bytes", "Capacity of the active disks.", float64(status.Capacity.TotalBytes)},
+		{"free_bytes", "Free space of the active disks.", float64(status.Capacity.FreeBytes)},
+		{"max_disk_used_ratio", "Used share of the fullest active disk.", status.Capacity.MaxDiskUsedRatio},
+		{"queued_deletes", "Fragment deletes that no disk has acknowledged yet.", float64(status.Reclamation.QueuedDeleteCount)},
+		{"unconfirmed_fragments", "Stored fragments whose write is uncommitted, or aborted and not yet reclaimed.", float64(status.Reclamation.UnconfirmedFragmentCount)},
+		{"oldest_unconfirmed_fragment_age_seconds", "Upper bound on the age of the oldest unreclaimed aborted write on a reporting disk.", status.Reclamation.OldestUnconfirmedAgeSeconds},
+	} {
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("cpstore_cluster_"+gauge.name, gauge.help, nil, nil), prometheus.GaugeValue, gauge.value)
+	}
+}

@@ -1,0 +1,107 @@
+package control
+
+import (
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	// downTimeout is the silence after which a node is marked down.
+	downTimeout = 4 * time.Second
+	// reportLifetime is how long a heartbeat counts as evidence of a node's state.
+	reportLifetime = 2500 * time.Millisecond
+)
+
+// observation is what the leader knows from heartbeats at one instant. Its durations start no earlier
+// than the leader's grace period, so silence before an election or during a pause is not counted.
+type observation struct {
+	nodes map[uint32]nodeObservation
+	// diskOutages holds the time since each disk was last reported usable.
+	diskOutages map[uint32]time.Duration
+	// diskReports and groupReports hold the reports of fresh heartbeats only.
+	diskReports  map[uint32]*protocol.DiskReport
+	groupReports map[uint32]*protocol.GroupReport
+	// leaderNodeIDs holds the sender of each group report.
+	leaderNodeIDs map[uint32]uint32
+	// isSpaceUpdateDue admits the space updates that are not urgent, so that they share an epoch.
+	isSpaceUpdateDue bool
+}
+
+type nodeObservation struct {
+	silence time.Duration
+	// heartbeat is nil unless one arrived within reportLifetime.
+	heartbeat *protocol.HeartbeatRequest
+}
+
+// plan makes the automatic changes that an observation calls for. It reads neither buckets nor keys.
+func (d *draft) plan(observed *observation) {
+	lostTimeout := max(d.Settings.RepairDelay(), downTimeout)
+	var candidates []*protocol.Node
+	for _, node := range d.Nodes {
+		updateNodeLiveness(node, observed.nodes[node.Id], lostTimeout)
+		if node.Role == protocol.Role_ROLE_METADATA && node.State == stateActive && observed.nodes[node.Id].heartbeat != nil {
+			candidates = append(candidates, node)
+		}
+	}
+	for _, disk := range d.Disks {
+		if disk.State != stateRemoved {
+			updateDisk(disk, observed, lostTimeout)
+		}
+	}
+	newBalancer(d, candidates).balance(observed.groupReports)
+	d.finishDrains(observed.groupReports)
+}
+
+// updateNodeLiveness needs a heartbeat to mark a node up: a grace period is not evidence that it returned.
+func updateNodeLiveness(node *protocol.Node, observed nodeObservation, lostTimeout time.Duration) {
+	switch {
+	case node.State == stateRemoved:
+	case observed.heartbeat != nil:
+		node.IsDown = false
+		if node.State == stateLost {
+			node.State = stateActive
+		}
+	case observed.silence >= downTimeout:
+		node.IsDown = true
+		if node.State == stateActive && observed.silence >= lostTimeout {
+			node.State = stateLost
+		}
+	}
+}
+
+func updateDisk(disk *protocol.Disk, observed *observation, lostTimeout time.Duration) {
+	report, outage := observed.diskReports[disk.Id], observed.diskOutages[disk.Id]
+	if report != nil && !report.IsOffline {
+		disk.IsOffline = false
+		if disk.State == stateLost {
+			disk.State = stateActive
+		}
+		if isSpaceUpdateNeeded(disk, report, observed.isSpaceUpdateDue) {
+			disk.CapacityBytes, disk.FreeBytes, disk.StoredBytes = report.CapacityBytes, report.FreeBytes, report.StoredBytes
+		}
+		return
+	}
+	if report != nil || observed.nodes[disk.NodeId].heartbeat != nil && outage >= downTimeout {
+		disk.IsOffline = true
+	}
+	if disk.State == stateActive && outage >= lostTimeout {
+		disk.State = stateLost
+	}
+}
+
+// isSpaceUpdateNeeded bounds the relative error of the map's figures. Below 10% of the capacity,
+// free_bytes is corrected without waiting for isDue, because writers choose disks by it.
+func isSpaceUpdateNeeded(disk *protocol.Disk, report *protocol.DiskReport, isDue bool) bool {
+	const minChangeBytes = 256 << 10
+	differs := func(recorded, reported, divisor uint64) bool {
+		smaller := min(recorded, reported)
+		return max(recorded, reported)-smaller > max(smaller/divisor, minChangeBytes)
+	}
+	isNearFull := min(disk.FreeBytes, report.FreeBytes) < report.CapacityBytes/10
+	if isNearFull && differs(disk.FreeBytes, report.FreeBytes, 8) {
+		return true
+	}
+	return isDue && (differs(disk.FreeBytes, report.FreeBytes, 16) || differs(disk.StoredBytes, report.StoredBytes, 50) ||
+		differs(disk.CapacityBytes, report.CapacityBytes, 50))
+}

@@ -1,0 +1,147 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+func validateRegistration(request *protocol.RegisterNodeRequest) error {
+	node := request.GetNode()
+	switch {
+	case node.GetName() == "" || node.Address == "" || request.StartId == 0:
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "a registration requires name, address and start_id")
+	case max(len(node.Name), len(node.Address), len(node.Machine), len(node.Rack)) > maxLabelBytes:
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "name, address, machine and rack of node %.80q are limited to %d bytes each", node.Name, maxLabelBytes)
+	case node.Role < protocol.Role_ROLE_STORAGE || node.Role > protocol.Role_ROLE_GATEWAY:
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "node %q has the invalid role %d", node.Name, node.Role)
+	case node.Role == protocol.Role_ROLE_METADATA && node.StoreId == 0:
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "metadata server %q has no store_id", node.Name)
+	case node.Role != protocol.Role_ROLE_STORAGE && len(request.Disks) > 0:
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "node %q lists disks but is not a storage server", node.Name)
+	case len(request.Disks) > MaxDisksPerNode:
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "node %q lists %d disks, the limit is %d", node.Name, len(request.Disks), MaxDisksPerNode)
+	}
+	for index, disk := range request.Disks {
+		if disk.Path == "" || len(disk.Path) > maxPathBytes {
+			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "disk path %.80q must have 1 to %d bytes", disk.Path, maxPathBytes)
+		}
+		for _, other := range request.Disks[:index] {
+			if other.Path == disk.Path || disk.StoreId != 0 && other.StoreId == disk.StoreId {
+				return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "disks %q and %q of node %q have the same path or store_id", other.Path, disk.Path, node.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// registerNode adds or updates a node and its disks. The caller sets the response's epoch.
+func (d *draft) registerNode(request *protocol.RegisterNodeRequest) (*protocol.RegisterNodeResponse, error) {
+	if err := validateRegistration(request); err != nil {
+		return nil, err
+	}
+	node := d.findNode(request.Node.Name)
+	if node.GetStartId() != request.StartId {
+		if node.GetStartId() != request.PreviousStartId {
+			return &protocol.RegisterNodeResponse{StartId: node.GetStartId()}, nil
+		}
+		if err := d.checkRegistration(node, request); err != nil {
+			return nil, err
+		}
+		node = d.updateNode(node, request)
+		d.updateDisks(node, request.Disks)
+	}
+	response := &protocol.RegisterNodeResponse{NodeId: node.Id, StartId: node.StartId}
+	disks := d.listDisks(node.Id)
+	for _, listed := range request.Disks {
+		response.DiskIds = append(response.DiskIds, findStore(disks, listed.StoreId).GetId())
+	}
+	return response, nil
+}
+
+func findStore(disks []*protocol.Disk, storeID uint64) *protocol.Disk {
+	return findRecord(disks, func(disk *protocol.Disk) bool { return disk.StoreId == storeID })
+}
+
+// checkRegistration compares a request with the map. node is nil for a new name.
+func (d *draft) checkRegistration(node *protocol.Node, request *protocol.RegisterNodeRequest) error {
+	listed := request.Node
+	newDiskCount := 0
+	for _, listedDisk := range request.Disks {
+		disk := findStore(d.Disks, listedDisk.StoreId)
+		if disk != nil && disk.NodeId != node.GetId() {
+			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "disk %q of node %q belongs to node %q; empty it or move it back",
+				listedDisk.Path, listed.Name, getRecord(d.Nodes, disk.NodeId).Name)
+		}
+		if disk == nil && listedDisk.StoreId != 0 {
+			newDiskCount++
+		}
+	}
+	if newDiskCount > 0 {
+		if err := d.checkCapacity("disks", len(d.Disks)+newDiskCount, MaxDiskCount, request.SizeVT()); err != nil {
+			return err
+		}
+	}
+	if listed.StoreId != 0 {
+		if other := findRecord(d.Nodes, func(other *protocol.Node) bool { return other != node && other.StoreId == listed.StoreId }); other != nil {
+			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "the data directory of node %q belongs to node %q", listed.Name, other.Name)
+		}
+	}
+	switch {
+	case node == nil:
+		return d.checkCapacity("nodes", len(d.Nodes)+1, MaxNodeCount, listed.SizeVT())
+	case node.State == stateRemoved:
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "node %q was removed from the cluster; to add the machine again, empty its directories and give it a new name", node.Name)
+	case node.Role != listed.Role:
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "node %q is registered with role %s, not %s", node.Name, node.Role, listed.Role)
+	case (node.Machine != cmp.Or(listed.Machine, listed.Name) || node.Rack != listed.Rack) && d.holdsData(node.Id):
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "node %q holds data as machine %q in rack %q, so it cannot become machine %q in rack %q",
+			node.Name, node.Machine, node.Rack, cmp.Or(listed.Machine, listed.Name), listed.Rack)
+	}
+	return nil
+}
+
+func (d *draft) updateNode(node *protocol.Node, request *protocol.RegisterNodeRequest) *protocol.Node {
+	listed := request.Node
+	if node == nil {
+		node = &protocol.Node{Id: uint32(len(d.Nodes) + 1), Name: listed.Name, Role: listed.Role}
+		d.Nodes = append(d.Nodes, node)
+	}
+	node.Address, node.Machine, node.Rack = listed.Address, cmp.Or(listed.Machine, listed.Name), listed.Rack
+	node.StoreId, node.StartId, node.IsDown = listed.StoreId, request.StartId, false
+	if node.State == stateLost {
+		node.State = stateActive
+	}
+	return node
+}
+
+func (d *draft) updateDisks(node *protocol.Node, listedDisks []*protocol.Disk) {
+	disks := d.listDisks(node.Id)
+	for _, disk := range disks {
+		if disk.State == stateRemoved || findStore(listedDisks, disk.StoreId) != nil {
+			continue
+		}
+		// A missing disk may return. Only another store at its path shows that it was replaced.
+		disk.IsOffline = true
+		if slices.ContainsFunc(listedDisks, func(listed *protocol.Disk) bool { return listed.Path == disk.Path && listed.StoreId != 0 }) {
+			disk.State = stateDraining
+		}
+	}
+	for _, listed := range listedDisks {
+		if listed.StoreId == 0 {
+			continue
+		}
+		disk := findStore(disks, listed.StoreId)
+		if disk == nil {
+			disk = &protocol.Disk{Id: uint32(len(d.Disks) + 1), NodeId: node.Id, StoreId: listed.StoreId, State: node.State}
+			d.Disks = append(d.Disks, disk)
+		}
+		disk.Path, disk.IsOffline = listed.Path, listed.IsOffline
+		disk.CapacityBytes, disk.FreeBytes, disk.StoredBytes = listed.CapacityBytes, listed.FreeBytes, listed.StoredBytes
+		disk.OpenCount++
+		if disk.State == stateLost && !disk.IsOffline {
+			disk.State = stateActive
+		}
+	}
+}

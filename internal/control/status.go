@@ -1,0 +1,101 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// pollTimeout is how long a status request waits for a metadata server before it reports the server as down.
+const pollTimeout = time.Second
+
+func (s *Service) getStatus(ctx context.Context, _ *rpc.Call, _ *protocol.Empty) (rpc.Message, error) {
+	view, err := s.readView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	heartbeats := s.pollMetadataServers(ctx, view)
+	view, term, err := s.getLeaderView()
+	if err != nil {
+		return nil, err
+	}
+	observed := s.observer.observe(view, term)
+	for nodeID, heartbeat := range heartbeats {
+		observed.nodes[nodeID] = nodeObservation{silence: observed.nodes[nodeID].silence, heartbeat: heartbeat}
+	}
+	observed.indexReports(view)
+	status := buildStatus(view, observed)
+	status.History = s.observer.listSamples()
+	return status, nil
+}
+
+// pollMetadataServers returns each metadata server's present heartbeat, or nil if it has none. The periodic
+// heartbeats would hide a server that was killed or emptied a moment ago.
+func (s *Service) pollMetadataServers(ctx context.Context, view *clustermap.View) map[uint32]*protocol.HeartbeatRequest {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	heartbeats := map[uint32]*protocol.HeartbeatRequest{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, node := range view.Nodes() {
+		if node.Role != protocol.Role_ROLE_METADATA || node.State == stateRemoved || node.IsDown {
+			continue
+		}
+		calls.Go(func() {
+			heartbeat := new(protocol.HeartbeatRequest)
+			_, err := s.options.Router.Pool().Call(ctx, node.Address, rpc.Request{Method: protocol.Method_GET_HEARTBEAT, Message: new(protocol.Empty), Response: heartbeat})
+			if err != nil || heartbeat.NodeId != node.Id {
+				heartbeat = nil
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			heartbeats[node.Id] = heartbeat
+		})
+	}
+	calls.Wait()
+	return heartbeats
+}
+
+func buildStatus(view *clustermap.View, observed *observation) *protocol.ClusterStatus {
+	status := &protocol.ClusterStatus{Map: view.Delta(0)}
+	status.Map.Buckets, status.Map.Keys = nil, nil
+	for _, node := range view.Nodes() {
+		state := observed.nodes[node.Id]
+		status.Nodes = append(status.Nodes, &protocol.NodeStatus{
+			NodeId:         node.Id,
+			HeartbeatAgeMs: uint64(state.silence.Milliseconds()),
+			Disks:          state.heartbeat.GetDisks(),
+			Activity:       state.heartbeat.GetActivity(),
+			IsDown:         node.IsDown || node.Role == protocol.Role_ROLE_METADATA && state.heartbeat == nil,
+		})
+	}
+	for _, group := range view.Groups() {
+		isUnderReplicated := !isFullyReplicated(view, group, observed)
+		if isUnderReplicated {
+			status.UnderReplicatedShardCount++
+		}
+		status.Groups = append(status.Groups, &protocol.GroupStatus{
+			GroupId: group.Id, LeaderNodeId: observed.leaderNodeIDs[group.Id], Report: observed.groupReports[group.Id], IsUnderReplicated: isUnderReplicated,
+		})
+	}
+	return status
+}
+
+// isFullyReplicated requires evidence for each replica: its server answers with the expected store, and the group's
+// leader reports it as a caught-up voter. A replica that is still leaving counts against the group, since it may count toward the quorum.
+func isFullyReplicated(view *clustermap.View, group *protocol.Group, observed *observation) bool {
+	healthyVoterIDs := observed.groupReports[group.Id].GetHealthyVoterIds()
+	for _, replica := range group.Replicas {
+		node, heartbeat := view.Node(replica.NodeID()), observed.nodes[replica.NodeID()].heartbeat
+		if replica.IsLeaving || node.IsDown || replica.StoreId != node.StoreId || replica.StoreId != heartbeat.GetSyncCount().GetStoreId() ||
+			!slices.Contains(healthyVoterIDs, replica.Id) {
+			return false
+		}
+	}
+	return len(group.Replicas) >= int(view.Settings().ReplicaCount)
+}
