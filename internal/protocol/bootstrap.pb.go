@@ -21,11 +21,14 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// GetGenesisRequest asks a metadata server whether the cluster has been bootstrapped.
+// GetGenesisRequest asks a metadata server what it knows of the cluster. The
+// server answers from its start on, before it has joined any group.
 type GetGenesisRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeName      string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
-	StoreId       uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender forms the genesis if no initial server knows of a cluster.
+	IsCoordinator bool `protobuf:"varint,1,opt,name=is_coordinator,json=isCoordinator,proto3" json:"is_coordinator,omitempty"`
+	// If positive, the response holds the map changes after this epoch.
+	KnownEpoch    uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -60,16 +63,16 @@ func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
 	return file_bootstrap_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *GetGenesisRequest) GetNodeName() string {
+func (x *GetGenesisRequest) GetIsCoordinator() bool {
 	if x != nil {
-		return x.NodeName
+		return x.IsCoordinator
 	}
-	return ""
+	return false
 }
 
-func (x *GetGenesisRequest) GetStoreId() uint64 {
+func (x *GetGenesisRequest) GetKnownEpoch() uint64 {
 	if x != nil {
-		return x.StoreId
+		return x.KnownEpoch
 	}
 	return 0
 }
@@ -79,9 +82,12 @@ type GetGenesisResponse struct {
 	// The responder.
 	Node *Node `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// The map of epoch 1, if the responder has it.
-	Genesis       *ClusterMap `protobuf:"bytes,2,opt,name=genesis,proto3" json:"genesis,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Genesis *ClusterMap `protobuf:"bytes,2,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	// The responder knows that the cluster exists, even if it lacks the genesis.
+	IsClusterFormed bool        `protobuf:"varint,3,opt,name=is_cluster_formed,json=isClusterFormed,proto3" json:"is_cluster_formed,omitempty"`
+	Changes         *ClusterMap `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetGenesisResponse) Reset() {
@@ -128,17 +134,101 @@ func (x *GetGenesisResponse) GetGenesis() *ClusterMap {
 	return nil
 }
 
+func (x *GetGenesisResponse) GetIsClusterFormed() bool {
+	if x != nil {
+		return x.IsClusterFormed
+	}
+	return false
+}
+
+func (x *GetGenesisResponse) GetChanges() *ClusterMap {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// MembershipRecord is a metadata store's durable record of its place in the
+// cluster. It is written once the store knows that the cluster exists.
+type MembershipRecord struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Genesis *ClusterMap            `protobuf:"bytes,2,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	// The latest map by which replicas were created or removed. Unset until the store has a node ID.
+	Map           *ClusterMap `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MembershipRecord) Reset() {
+	*x = MembershipRecord{}
+	mi := &file_bootstrap_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipRecord) ProtoMessage() {}
+
+func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_bootstrap_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
+func (*MembershipRecord) Descriptor() ([]byte, []int) {
+	return file_bootstrap_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MembershipRecord) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *MembershipRecord) GetGenesis() *ClusterMap {
+	if x != nil {
+		return x.Genesis
+	}
+	return nil
+}
+
+func (x *MembershipRecord) GetMap() *ClusterMap {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
 var File_bootstrap_proto protoreflect.FileDescriptor
 
 const file_bootstrap_proto_rawDesc = "" +
 	"\n" +
-	"\x0fbootstrap.proto\x12\acpstore\x1a\x11cluster_map.proto\"K\n" +
-	"\x11GetGenesisRequest\x12\x1b\n" +
-	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\x06R\astoreId\"f\n" +
+	"\x0fbootstrap.proto\x12\acpstore\x1a\x11cluster_map.proto\"[\n" +
+	"\x11GetGenesisRequest\x12%\n" +
+	"\x0eis_coordinator\x18\x01 \x01(\bR\risCoordinator\x12\x1f\n" +
+	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
+	"knownEpoch\"\xc1\x01\n" +
 	"\x12GetGenesisResponse\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.cpstore.NodeR\x04node\x12-\n" +
-	"\agenesis\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\agenesisB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\agenesis\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\agenesis\x12*\n" +
+	"\x11is_cluster_formed\x18\x03 \x01(\bR\x0fisClusterFormed\x12-\n" +
+	"\achanges\x18\x04 \x01(\v2\x13.cpstore.ClusterMapR\achanges\"\x83\x01\n" +
+	"\x10MembershipRecord\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12-\n" +
+	"\agenesis\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\agenesis\x12%\n" +
+	"\x03map\x18\x03 \x01(\v2\x13.cpstore.ClusterMapR\x03mapB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_bootstrap_proto_rawDescOnce sync.Once
@@ -152,21 +242,25 @@ func file_bootstrap_proto_rawDescGZIP() []byte {
 	return file_bootstrap_proto_rawDescData
 }
 
-var file_bootstrap_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_bootstrap_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_bootstrap_proto_goTypes = []any{
 	(*GetGenesisRequest)(nil),  // 0: cpstore.GetGenesisRequest
 	(*GetGenesisResponse)(nil), // 1: cpstore.GetGenesisResponse
-	(*Node)(nil),               // 2: cpstore.Node
-	(*ClusterMap)(nil),         // 3: cpstore.ClusterMap
+	(*MembershipRecord)(nil),   // 2: cpstore.MembershipRecord
+	(*Node)(nil),               // 3: cpstore.Node
+	(*ClusterMap)(nil),         // 4: cpstore.ClusterMap
 }
 var file_bootstrap_proto_depIdxs = []int32{
-	2, // 0: cpstore.GetGenesisResponse.node:type_name -> cpstore.Node
-	3, // 1: cpstore.GetGenesisResponse.genesis:type_name -> cpstore.ClusterMap
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: cpstore.GetGenesisResponse.node:type_name -> cpstore.Node
+	4, // 1: cpstore.GetGenesisResponse.genesis:type_name -> cpstore.ClusterMap
+	4, // 2: cpstore.GetGenesisResponse.changes:type_name -> cpstore.ClusterMap
+	4, // 3: cpstore.MembershipRecord.genesis:type_name -> cpstore.ClusterMap
+	4, // 4: cpstore.MembershipRecord.map:type_name -> cpstore.ClusterMap
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_bootstrap_proto_init() }
@@ -181,7 +275,7 @@ func file_bootstrap_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bootstrap_proto_rawDesc), len(file_bootstrap_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,142 @@
+package metadata
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	// maxConcurrentDeletes bounds the disks that have a batch in memory.
+	maxConcurrentDeletes = 256
+	deleteTimeout        = 30 * time.Second
+	deleteRetryInterval  = 3 * time.Second
+	// deleteBatchFragments leaves room for a queue row, which ReadDeleteQueue never splits.
+	deleteBatchFragments = protocol.MaxBatchFragments / 2
+)
+
+// deleteProgress holds, for one shard, what the disks have deleted and the log does not yet record.
+// Losing it only repeats deletes.
+type deleteProgress struct {
+	mutex sync.Mutex
+	// sequences maps a disk ID to the last queue sequence that the disk has deleted.
+	sequences map[uint32]uint64
+}
+
+func (p *deleteProgress) getSequence(diskID uint32) uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.sequences[diskID]
+}
+
+func (p *deleteProgress) setSequence(diskID uint32, sequence uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sequences[diskID] = sequence
+}
+
+// acknowledgeDeletes proposes one entry for all of a shard's disks. If it is lost, the next call repeats it.
+func (s *Server) acknowledgeDeletes(state *shardState) {
+	queues := state.machine.Load().GetStats().DeleteQueues
+	acknowledgement := &protocol.AcknowledgeDeletes{}
+	state.deletes.mutex.Lock()
+	for diskID, sequence := range state.deletes.sequences {
+		if queue, exists := queues[diskID]; exists && queue.FirstSequence <= sequence {
+			acknowledgement.DiskIds = append(acknowledgement.DiskIds, diskID)
+			acknowledgement.Sequences = append(acknowledgement.Sequences, sequence)
+		} else {
+			delete(state.deletes.sequences, diskID)
+		}
+	}
+	state.deletes.mutex.Unlock()
+	if len(acknowledgement.DiskIds) > 0 {
+		command := &protocol.Command{Operation: &protocol.Command_AcknowledgeDeletes{AcknowledgeDeletes: acknowledgement}}
+		s.proposeCommand(state.id, command, func(*protocol.CommandResult, error) {})
+	}
+}
+
+// startDeletes starts to drain the queues of the phase's disks, each disk on its own goroutine.
+// A queued fragment is dead for good, so no confirmation of leadership is needed.
+func (s *Server) startDeletes(view *clustermap.View, phase, phaseCount int) {
+	var candidates []*shardState
+	for _, state := range s.shards {
+		if state.isLeader() && len(state.machine.Load().GetStats().DeleteQueues) > 0 {
+			candidates = append(candidates, state)
+		}
+	}
+	for index := phase; index < len(view.Disks()) && len(candidates) > 0; index += phaseCount {
+		disk := view.Disks()[index]
+		var states []*shardState
+		for _, state := range candidates {
+			if _, exists := state.machine.Load().GetStats().DeleteQueues[disk.Id]; exists {
+				states = append(states, state)
+			}
+		}
+		address := view.Node(disk.NodeId).GetAddress()
+		if len(states) == 0 || disk.State == protocol.State_STATE_REMOVED || !s.options.Router.Pool().IsResponsive(address) {
+			continue
+		}
+		if _, isBusy := s.deletingDiskIDs.LoadOrStore(disk.Id, nil); !isBusy {
+			s.workers.Go(func() {
+				defer s.deletingDiskIDs.Delete(disk.Id)
+				if err := s.drainDeleteQueues(address, disk.Id, states); err != nil {
+					s.metrics.deleteFailures.Inc()
+					s.options.Logger.Debug("cannot delete fragments", "disk_id", disk.Id, "error", err)
+					select {
+					case <-time.After(deleteRetryInterval):
+					case <-s.ctx.Done():
+					}
+				}
+			})
+		}
+	}
+}
+
+// drainDeleteQueues sends a disk the queues of several shards, in as few requests as possible.
+func (s *Server) drainDeleteQueues(address string, diskID uint32, states []*shardState) error {
+	if err := s.deleteSlots.Acquire(s.ctx, 1); err != nil {
+		return err
+	}
+	defer s.deleteSlots.Release(1)
+	for len(states) > 0 {
+		request := &protocol.DeleteFragmentsRequest{DiskId: diskID}
+		sequences := map[*shardState]uint64{}
+		for len(states) > 0 && len(request.FragmentIds) < deleteBatchFragments*protocol.FragmentIDSize {
+			state := states[0]
+			machine, afterSequence := state.machine.Load(), max(sequences[state], state.deletes.getSequence(diskID))
+			fragmentIDs, sequence, err := machine.ReadDeleteQueue(s.host.DB(), diskID, afterSequence, deleteBatchFragments)
+			if err != nil {
+				return err
+			}
+			request.FragmentIds, sequences[state] = append(request.FragmentIds, fragmentIDs...), sequence
+			if count := uint64(len(fragmentIDs) / protocol.FragmentIDSize); count == 0 || count >= machine.GetStats().DeleteQueues[diskID].FragmentCount {
+				states = states[1:]
+			}
+		}
+		if err := s.sendDeletes(address, request); err != nil {
+			return err
+		}
+		for state, sequence := range sequences {
+			state.deletes.setSequence(diskID, sequence)
+		}
+	}
+	return nil
+}
+
+func (s *Server) sendDeletes(address string, request *protocol.DeleteFragmentsRequest) error {
+	if len(request.FragmentIds) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, deleteTimeout)
+	defer cancel()
+	payload, err := s.options.Router.Pool().Call(ctx, address, rpc.Request{Method: protocol.Method_DELETE_FRAGMENTS, Message: request})
+	payload.Release()
+	if err == nil {
+		s.metrics.deletedFragments.Add(float64(len(request.FragmentIds) / protocol.FragmentIDSize))
+	}
+	return err
+}

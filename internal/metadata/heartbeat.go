@@ -1,0 +1,26 @@
+package metadata
+
+import "github.com/curlew-genomics/cpstore/internal/protocol"
+
+// fillHeartbeat reports the groups that the server leads. It reads only cached state.
+func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
+	request.SyncCount = &protocol.SyncCount{StoreId: s.host.StoreID(), Count: s.host.SyncCount()}
+	activity := &protocol.Activity{}
+	activity.CommitLatencyCounts, activity.CommitCount = s.metrics.commitLatency.listCounts()
+	activity.LookupLatencyCounts, activity.LookupCount = s.metrics.lookupLatency.listCounts()
+	request.Activity = activity
+	for _, status := range s.host.ListGroups() {
+		if !status.IsLeader {
+			continue
+		}
+		report := &protocol.GroupReport{
+			GroupId: status.GroupID, Term: status.Term, ReplicaIds: status.ReplicaIDs,
+			HealthyVoterIds: status.HealthyVoterIDs, ConfigurationEpoch: status.ConfigurationEpoch,
+		}
+		if status.GroupID != protocol.ControlGroupID {
+			stats := s.getShard(status.GroupID).GetStats()
+			report.ObjectCount, report.ObjectBytes, report.QueuedDeleteCount = stats.ObjectCount, stats.ObjectBytes, countQueuedDeletes(stats)
+		}
+		request.Groups = append(request.Groups, report)
+	}
+}

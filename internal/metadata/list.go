@@ -1,0 +1,129 @@
+package metadata
+
+import (
+	"bytes"
+	"cmp"
+	"container/heap"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/shard"
+)
+
+// maxListResponseBytes exceeds MaxListEntries entries with the longest key and ETag.
+const maxListResponseBytes = 2 << 20
+
+// beginListing checks a listing request and confirms its shards. It may reorder shardIDs.
+func (s *Server) beginListing(ctx context.Context, call *rpc.Call, bucketID uint32, shardIDs []uint32, limit uint32, keyFieldSizes ...int) ([]shardRead, []*protocol.Redirect, error) {
+	if err := s.authorizeBucket(s.options.Router.View(), call.KeyID(), bucketID, clustermap.Read); err != nil {
+		return nil, nil, err
+	}
+	// A bound that follows a key or a common prefix is longer than the key.
+	if size := slices.Max(keyFieldSizes); limit < 1 || size > 2*protocol.MaxKeyBytes {
+		return nil, nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"listing has limit %d and a prefix, delimiter or start of %d bytes, expected at least 1 and at most %d", limit, size, 2*protocol.MaxKeyBytes)
+	}
+	slices.Sort(shardIDs)
+	return s.confirmShards(ctx, slices.Compact(shardIDs))
+}
+
+func (s *Server) handleListObjects(ctx context.Context, call *rpc.Call, request *protocol.ListObjectsRequest) (rpc.Message, error) {
+	reads, redirects, err := s.beginListing(ctx, call, request.BucketId, request.ShardIds, request.Limit,
+		len(request.Prefix), len(request.Start), len(request.Delimiter))
+	if err != nil {
+		return nil, err
+	}
+	response := &protocol.ListObjectsResponse{Redirects: redirects}
+	var iterators []*shard.ObjectIterator
+	for _, read := range reads {
+		var iterator *shard.ObjectIterator
+		if iterator, err = read.machine.NewObjectIterator(s.host.DB(), request.BucketId, request.Prefix); err != nil {
+			break
+		}
+		iterators = append(iterators, iterator)
+	}
+	if err == nil {
+		response.Entries, response.IsTruncated = mergeObjects(iterators, request)
+	}
+	for _, iterator := range iterators {
+		err = cmp.Or(err, iterator.Close())
+	}
+	return response, checkResults(reads, err)
+}
+
+// mergeObjects returns the first entries of the merged iterators. It decodes only the objects that it returns,
+// and skips the keys under a common prefix with one seek per shard that has any.
+func mergeObjects(iterators []*shard.ObjectIterator, request *protocol.ListObjectsRequest) (entries []*protocol.ListEntry, isTruncated bool) {
+	merged := iteratorHeap(slices.DeleteFunc(slices.Clone(iterators), func(iterator *shard.ObjectIterator) bool {
+		return !iterator.SeekGE(request.Start)
+	}))
+	heap.Init(&merged)
+	limit, size := int(min(request.Limit, protocol.MaxListEntries)), 0
+	for len(merged) > 0 && len(entries) < limit && size < maxListResponseBytes {
+		entry := &protocol.ListEntry{Key: string(merged[0].Key())}
+		if index := strings.Index(entry.Key[len(request.Prefix):], request.Delimiter); index >= 0 && request.Delimiter != "" {
+			entry.Key = entry.Key[:len(request.Prefix)+index+len(request.Delimiter)]
+			// No UTF-8 key contains 0xff, so this bound is above every key under the prefix.
+			end := append([]byte(entry.Key), 0xff)
+			for len(merged) > 0 && bytes.Compare(merged[0].Key(), end) < 0 {
+				merged.reorderFirst(merged[0].SeekGE(end))
+			}
+		} else {
+			entry.Object = merged[0].Object()
+			merged.reorderFirst(merged[0].Next())
+		}
+		entries = append(entries, entry)
+		size += entry.SizeVT()
+	}
+	return entries, len(merged) > 0
+}
+
+// iteratorHeap is a min-heap of positioned iterators.
+type iteratorHeap []*shard.ObjectIterator
+
+func (h *iteratorHeap) Len() int           { return len(*h) }
+func (h *iteratorHeap) Less(i, j int) bool { return bytes.Compare((*h)[i].Key(), (*h)[j].Key()) < 0 }
+func (h *iteratorHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *iteratorHeap) Push(iterator any)  { *h = append(*h, iterator.(*shard.ObjectIterator)) }
+
+func (h *iteratorHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// reorderFirst restores the heap after its first iterator moved.
+func (h *iteratorHeap) reorderFirst(hasKey bool) {
+	if hasKey {
+		heap.Fix(h, 0)
+	} else {
+		heap.Pop(h)
+	}
+}
+
+func (s *Server) handleListUploads(ctx context.Context, call *rpc.Call, request *protocol.ListUploadsRequest) (rpc.Message, error) {
+	reads, redirects, err := s.beginListing(ctx, call, request.BucketId, request.ShardIds, request.Limit,
+		len(request.Prefix), len(request.AfterKey), len(request.AfterUploadId))
+	if err != nil {
+		return nil, err
+	}
+	response := &protocol.ListUploadsResponse{Redirects: redirects}
+	limit := int(min(request.Limit, protocol.MaxListEntries))
+	for _, read := range reads {
+		page, err := read.machine.ListUploads(s.host.DB(), request)
+		if err := read.checkResult(err); err != nil {
+			return nil, err
+		}
+		uploads := slices.Concat(response.Uploads, page.Uploads)
+		slices.SortFunc(uploads, func(a, b *protocol.Upload) int {
+			return cmp.Or(strings.Compare(a.Key, b.Key), bytes.Compare(a.UploadId, b.UploadId))
+		})
+		response.Uploads = uploads[:min(len(uploads), limit)]
+		response.IsTruncated = response.IsTruncated || page.IsTruncated || len(uploads) > limit
+	}
+	return response, nil
+}

@@ -1,0 +1,88 @@
+package metadata
+
+import (
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	// maxQueuedLookups bounds the confirmed lookups that await a worker, parked ones that were woken included.
+	maxQueuedLookups = maxWaiters + 32<<10
+	maxLookupWorkers = 64
+	// maxWaitTime caps wait_ms. The client then asks again.
+	maxWaitTime = time.Minute
+)
+
+// lookup is a LOOKUP call. It moves from the read goroutine to the Raft host, to a worker and, if it has
+// to wait, to a waiterSet and back. Exactly one of them owns it at a time.
+type lookup struct {
+	server    *Server
+	call      *rpc.Call
+	request   *protocol.LookupRequest
+	shard     *shardState
+	startTime time.Time
+}
+
+func (s *Server) handleLookup(call *rpc.Call, request *protocol.LookupRequest) {
+	state, err := s.admitKey(call, request.BucketId, request.Key, clustermap.Read)
+	if err != nil {
+		call.Fail(err)
+		return
+	}
+	(&lookup{server: s, call: call, request: request, shard: state, startTime: time.Now()}).confirmLeadership()
+}
+
+func (l *lookup) confirmLeadership() { l.server.host.ConfirmRead(l.shard.id, l.enqueueIfConfirmed) }
+
+// enqueueIfConfirmed hands the lookup to the workers, since a database read may wait for the disk.
+func (l *lookup) enqueueIfConfirmed(err error) {
+	if err != nil {
+		l.call.Fail(err)
+		return
+	}
+	select {
+	case l.server.lookupQueue <- l:
+	default:
+		l.call.Fail(protocol.Errorf(protocol.Code_OVERLOADED, "%d lookups are queued", maxQueuedLookups))
+	}
+}
+
+// runLookupWorker returns when it receives nil.
+func (s *Server) runLookupWorker() {
+	for l := range s.lookupQueue {
+		if l == nil {
+			return
+		}
+		l.execute()
+	}
+}
+
+// execute replies to a confirmed lookup, or parks it.
+func (l *lookup) execute() {
+	s, waiters := l.server, &l.shard.waiters
+	for {
+		changeCount, read := waiters.changeCount.Load(), l.shard.beginRead()
+		response, err := read.machine.Lookup(s.host.DB(), l.request)
+		err = read.checkResult(err)
+		if l.request.WaitMs == 0 {
+			s.metrics.lookupLatency.observe(time.Since(l.startTime))
+			sendReply(l.call, response, err)
+			return
+		}
+		isPending := protocol.GetCode(err) == protocol.Code_NOT_FOUND || err == nil && response.Object.Version <= l.request.AfterVersion
+		timeout := min(time.Duration(l.request.WaitMs)*time.Millisecond, maxWaitTime) - time.Since(l.startTime)
+		if !isPending || timeout <= 0 || l.call.Context().Err() != nil {
+			sendReply(l.call, response, err)
+			return
+		}
+		if isParked, err := waiters.park(l, changeCount, timeout); err != nil {
+			l.call.Fail(err)
+			return
+		} else if isParked {
+			return
+		}
+	}
+}

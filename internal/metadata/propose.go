@@ -1,0 +1,146 @@
+package metadata
+
+import (
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/placement"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/shard"
+)
+
+const (
+	// maxCommandBytes exceeds the sum of the limits on a client command's fields. It bounds
+	// the unknown protobuf fields, which would otherwise be replicated and stored.
+	maxCommandBytes = 64 << 10
+	// partFramingBytes covers the tag and the length that precede an encoded part.
+	partFramingBytes = 3
+)
+
+// handlePropose runs on the connection's read goroutine, and replies from the Raft host's callback.
+func (s *Server) handlePropose(call *rpc.Call, request *protocol.ProposeRequest) {
+	startTime := time.Now()
+	view, command := s.options.Router.View(), request.Command
+	if err := s.admitCommand(view, call.KeyID(), request); err != nil {
+		call.Fail(err)
+		return
+	}
+	command.IsWriteOnce = view.Bucket(command.BucketId).GetIsWriteOnce()
+	if fence, violation := checkStoragePolicy(view, command); fence != nil {
+		s.proposeFenced(call, request, fence, violation)
+		return
+	} else if violation != nil {
+		s.options.Router.PromptRefresh()
+		call.Fail(violation)
+		return
+	}
+	isWrite := command.GetCommit() != nil || command.GetDelete() != nil
+	s.proposeCommand(request.ShardId, command, func(result *protocol.CommandResult, err error) {
+		if isWrite && err == nil {
+			s.metrics.commitLatency.observe(time.Since(startTime))
+		}
+		sendReply(call, result, err)
+	})
+}
+
+// proposeCommand stamps and proposes a command. done receives the result's own error as err, and must not block.
+func (s *Server) proposeCommand(shardID uint32, command *protocol.Command, done func(result *protocol.CommandResult, err error)) {
+	command.LeaderUnixMs = s.options.WallClock().UnixMilli()
+	data, err := command.MarshalVT()
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	s.host.Propose(shardID, data, func(value any, err error) {
+		result, _ := value.(*protocol.CommandResult)
+		if err == nil && result.Error != nil {
+			err = result.Error
+		}
+		done(result, err)
+	})
+}
+
+// admitCommand checks the sender's authority over a command, the command's structure and its shard.
+func (s *Server) admitCommand(view *clustermap.View, keyID string, request *protocol.ProposeRequest) error {
+	command := request.Command
+	var permission clustermap.Permission
+	switch command.GetOperation().(type) {
+	case *protocol.Command_Commit, *protocol.Command_Delete, *protocol.Command_ResolveWrite, *protocol.Command_SetTags,
+		*protocol.Command_CreateUpload, *protocol.Command_AttachAttempt, *protocol.Command_FinishPart,
+		*protocol.Command_RenewUpload, *protocol.Command_AbortUpload:
+		permission = clustermap.Write
+	case *protocol.Command_ExtendRead:
+		permission = clustermap.Read
+	case *protocol.Command_AbortAttempts, *protocol.Command_ReplaceFragments, *protocol.Command_SealBucket, *protocol.Command_UnsealBucket:
+		if keyID != protocol.NodeKeyID {
+			return protocol.Errorf(protocol.Code_PERMISSION_DENIED, "only nodes may propose this operation, and %q is an access key", keyID)
+		}
+		if err := s.checkShardIDs(request.ShardId); err != nil {
+			return err
+		}
+		return shard.ValidateCommand(command)
+	case nil:
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "command has no operation")
+	default:
+		return protocol.Errorf(protocol.Code_PERMISSION_DENIED, "only the shard's leader may propose this operation")
+	}
+	if err := s.authorizeBucket(view, keyID, command.BucketId, permission); err != nil {
+		return err
+	}
+	if shardID := s.computeShardID(command.BucketId, command.Key); shardID != request.ShardId {
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "shard_id is %d, but the key belongs to shard %d", request.ShardId, shardID)
+	}
+	size := command.SizeVT()
+	for _, part := range command.GetCommit().GetParts() {
+		size -= part.SizeVT() + partFramingBytes
+	}
+	if size > maxCommandBytes {
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "command has %d bytes besides its parts, the limit is %d", size, maxCommandBytes)
+	}
+	return shard.ValidateCommand(command)
+}
+
+// checkStoragePolicy checks a valid command against the inline limit, the parity count and the placement rule.
+// If the verdict depends on a part of the map that can change, it also returns a command that fences the write.
+func checkStoragePolicy(view *clustermap.View, command *protocol.Command) (fence *protocol.Command, violation error) {
+	settings, commit := view.Settings(), command.GetCommit()
+	if inlineSize := len(commit.GetInlineData()); inlineSize > int(settings.InlineLimitBytes) {
+		resolve := &protocol.Command_ResolveWrite{ResolveWrite: &protocol.ResolveWrite{Write: commit.Write}}
+		return &protocol.Command{BucketId: command.BucketId, Key: command.Key, Operation: resolve},
+			protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "inline_data has %d bytes, inline_limit is %d", inlineSize, settings.InlineLimitBytes)
+	}
+	stripe := commit.GetStripe()
+	if stripe == nil {
+		if stripe = command.GetAttachAttempt().GetStripe(); stripe == nil {
+			return nil, nil
+		}
+	}
+	if parityCount := len(stripe.DiskIds) - int(stripe.DataFragmentCount); parityCount != int(settings.ParityFragmentCount) {
+		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "stripe has %d parity fragments, expected %d", parityCount, settings.ParityFragmentCount)
+	}
+	violation = placement.ValidateStripe(view, stripe.DiskIds)
+	if violation == nil || protocol.GetCode(violation) == protocol.Code_STALE_MAP {
+		return nil, violation
+	}
+	abort := &protocol.Command_AbortAttempts{AbortAttempts: &protocol.AbortAttempts{AttemptIds: [][]byte{stripe.AttemptId}}}
+	return &protocol.Command{Operation: abort}, violation
+}
+
+// proposeFenced handles a command that violates the present map. It may be the retry of one that passed under
+// an earlier map and is applied or still in the log, so only the log can reject it. After the fence,
+// the command either returns its recorded outcome or is refused for good.
+func (s *Server) proposeFenced(call *rpc.Call, request *protocol.ProposeRequest, fence *protocol.Command, violation error) {
+	s.proposeCommand(request.ShardId, fence, func(_ *protocol.CommandResult, err error) {
+		if err != nil {
+			call.Fail(err)
+			return
+		}
+		s.proposeCommand(request.ShardId, request.Command, func(result *protocol.CommandResult, err error) {
+			if code := protocol.GetCode(err); code == protocol.Code_ATTEMPT_EXPIRED || code == protocol.Code_WRITE_ABORTED {
+				err = violation
+			}
+			sendReply(call, result, err)
+		})
+	})
+}

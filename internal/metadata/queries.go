@@ -1,0 +1,95 @@
+package metadata
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/shard"
+)
+
+// authorizeBucket checks a key's grant on a bucket that the map lists. The shard refuses a deleted bucket itself,
+// since a retried write must still reach its recorded outcome.
+func (s *Server) authorizeBucket(view *clustermap.View, keyID string, bucketID uint32, permission clustermap.Permission) error {
+	if err := s.options.Router.Authorize(keyID, bucketID, permission); err != nil {
+		return err
+	}
+	if view.Bucket(bucketID) == nil {
+		return protocol.Errorf(protocol.Code_STALE_MAP, "bucket ID %d is not in the cluster map at epoch %d", bucketID, view.Epoch())
+	}
+	return nil
+}
+
+// admitKey checks a request about one key, and returns the key's shard.
+func (s *Server) admitKey(call *rpc.Call, bucketID uint32, key string, permission clustermap.Permission) (*shardState, error) {
+	if err := s.authorizeBucket(s.options.Router.View(), call.KeyID(), bucketID, permission); err != nil {
+		return nil, err
+	}
+	return s.shards[s.computeShardID(bucketID, key)], protocol.ValidateKey(key)
+}
+
+// queryKey runs a linearizable query on the shard of a key. It needs the write grant, because its subject is a write.
+func (s *Server) queryKey(ctx context.Context, call *rpc.Call, bucketID uint32, key string, query func(*shard.Shard) (rpc.Message, error)) (rpc.Message, error) {
+	state, err := s.admitKey(call, bucketID, key, clustermap.Write)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.host.WaitForRead(ctx, state.id); err != nil {
+		return nil, err
+	}
+	read := state.beginRead()
+	response, err := query(read.machine)
+	return response, read.checkResult(err)
+}
+
+func (s *Server) handleGetOutcome(ctx context.Context, call *rpc.Call, request *protocol.GetOutcomeRequest) (rpc.Message, error) {
+	return s.queryKey(ctx, call, request.BucketId, request.Key, func(machine *shard.Shard) (rpc.Message, error) {
+		return machine.GetOutcome(s.host.DB(), request)
+	})
+}
+
+func (s *Server) handleListParts(ctx context.Context, call *rpc.Call, request *protocol.ListPartsRequest) (rpc.Message, error) {
+	request.Limit = min(request.Limit, protocol.MaxListEntries)
+	return s.queryKey(ctx, call, request.BucketId, request.Key, func(machine *shard.Shard) (rpc.Message, error) {
+		return machine.ListParts(s.host.DB(), request)
+	})
+}
+
+func (s *Server) handleGetVerdicts(ctx context.Context, _ *rpc.Call, request *protocol.GetVerdictsRequest) (rpc.Message, error) {
+	if count := len(request.FragmentIds) / protocol.FragmentIDSize; count > protocol.MaxBatchFragments {
+		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "request names %d fragments, the limit is %d", count, protocol.MaxBatchFragments)
+	}
+	fragmentIDs, err := protocol.ParseFragmentIDs(request.FragmentIds)
+	if err != nil {
+		return nil, err
+	}
+	indexesByShard := map[uint32][]int{}
+	for index, id := range fragmentIDs {
+		shardID := id.AttemptID().ShardID(uint32(len(s.shards)))
+		indexesByShard[shardID] = append(indexesByShard[shardID], index)
+	}
+	reads, redirects, err := s.confirmShards(ctx, slices.Collect(maps.Keys(indexesByShard)))
+	if err != nil {
+		return nil, err
+	}
+	response := &protocol.GetVerdictsResponse{Verdicts: make([]byte, len(fragmentIDs)), Redirects: redirects}
+	var shardFragmentIDs []protocol.FragmentID
+	for _, read := range reads {
+		indexes := indexesByShard[read.shard.id]
+		shardFragmentIDs = shardFragmentIDs[:0]
+		for _, index := range indexes {
+			shardFragmentIDs = append(shardFragmentIDs, fragmentIDs[index])
+		}
+		verdicts, err := read.machine.GetVerdicts(s.host.DB(), request.DiskId, shardFragmentIDs)
+		if err := read.checkResult(err); err != nil {
+			return nil, err
+		}
+		for position, index := range indexes {
+			response.Verdicts[index] = byte(verdicts[position])
+		}
+	}
+	return response, nil
+}

@@ -1,0 +1,262 @@
+// Package metadata is the metadata server. It hosts the shards and the control group on a
+// multiraft.Host, answers clients for the shards it leads, and drives their ticks and deletes.
+package metadata
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/curlew-genomics/cpstore/internal/agent"
+	"github.com/curlew-genomics/cpstore/internal/control"
+	"github.com/curlew-genomics/cpstore/internal/membership"
+	"github.com/curlew-genomics/cpstore/internal/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/routing"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// The largest sizes that Options.CacheBytes selects.
+const (
+	maxMemTableBytes = 64 << 20
+	maxSegmentBytes  = 4 << 20
+)
+
+// Options configures a Server.
+type Options struct {
+	// Node has the server's name, address and failure domains.
+	Node      *protocol.Node
+	Directory string
+	FS        vfs.FS
+	ClusterID string
+	// InitialAddresses lists the metadata servers at cluster creation, identically on each.
+	InitialAddresses []string
+	// Settings and AdminKey are used only to form a new cluster.
+	Settings *protocol.Settings
+	AdminKey *protocol.AccessKey
+	// CacheBytes sizes the block cache, and with it the memtables and the log. 0 selects the defaults.
+	CacheBytes int64
+	Router     *routing.Router
+	// Server should start to serve only after Start has returned, or GET_WITNESS would omit the store's counts.
+	Server     *rpc.Server
+	Agent      *agent.Agent
+	WallClock  func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Server is a running metadata server.
+type Server struct {
+	options   Options
+	ctx       context.Context
+	cancel    context.CancelFunc
+	member    *membership.Member
+	transport raftTransport
+	// done is closed when run has returned runErr.
+	done      chan struct{}
+	runErr    error
+	closeOnce sync.Once
+	closeErr  error
+
+	// These are set before isServing, and before any handler is registered.
+	host    *multiraft.Host
+	shards  []*shardState
+	metrics metrics
+
+	isServing     atomic.Bool
+	isHandingOver atomic.Bool
+
+	controlMachine atomic.Pointer[control.StateMachine]
+	shardMutex     sync.Mutex
+	shardsByID     map[uint32]*shardState
+
+	// workers counts the goroutines that use the database, running queries included.
+	workers sync.WaitGroup
+	// queryMutex orders the admission of queries against the wait for workers.
+	queryMutex      sync.Mutex
+	lookupQueue     chan *lookup
+	waiterCount     atomic.Int64
+	deleteSlots     *semaphore.Weighted
+	deletingDiskIDs sync.Map
+}
+
+// Start recovers the local store and returns. The server then forms or joins the cluster in the background.
+func Start(ctx context.Context, options Options) (*Server, error) {
+	s := &Server{
+		options:     options,
+		transport:   raftTransport{router: options.Router, pool: options.Router.Pool().Fork()},
+		done:        make(chan struct{}),
+		shardsByID:  map[uint32]*shardState{},
+		lookupQueue: make(chan *lookup, maxQueuedLookups),
+		deleteSlots: semaphore.NewWeighted(maxConcurrentDeletes),
+	}
+	var err error
+	s.member, err = membership.Open(membership.Options{
+		Node: options.Node, Directory: options.Directory, FS: options.FS,
+		InitialAddresses: options.InitialAddresses, Settings: options.Settings, AdminKey: options.AdminKey,
+		OpenHost: s.openHost, Router: options.Router, Server: options.Server, Agent: options.Agent, Logger: options.Logger,
+	})
+	if err != nil {
+		s.transport.pool.Close()
+		return nil, err
+	}
+	s.ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	go func() {
+		defer close(s.done)
+		if err := s.run(); !errors.Is(err, context.Canceled) {
+			s.runErr = err
+		}
+	}()
+	return s, nil
+}
+
+func (s *Server) openHost(directory string, getGenesis func() *protocol.ClusterMap) (*multiraft.Host, error) {
+	cacheBytes := s.options.CacheBytes
+	return multiraft.Open(multiraft.Options{
+		Sizes: multiraft.Sizes{
+			BlockCacheBytes: cacheBytes, MaxLogBytes: cacheBytes,
+			MemTableBytes: min(cacheBytes/8, maxMemTableBytes), SegmentBytes: min(cacheBytes/128, maxSegmentBytes),
+		},
+		FS: s.options.FS, Directory: directory, ClusterID: s.options.ClusterID, Transport: s.transport,
+		NewStateMachine: func(groupID uint32) multiraft.StateMachine { return s.newStateMachine(groupID, getGenesis()) },
+		OnLeaderChange:  s.handleLeaderChange,
+		Logger:          s.options.Logger, Registerer: s.options.Registerer,
+	})
+}
+
+// run joins the cluster and serves until Close or a fatal error. Afterwards nothing reads the database.
+func (s *Server) run() error {
+	host, nodeID, err := s.member.Join(s.ctx)
+	if err != nil {
+		return err
+	}
+	s.host = host
+	for shardID := range s.options.Router.View().Settings().ShardCount {
+		s.shards = append(s.shards, s.getShardState(shardID))
+	}
+	s.registerMetrics()
+	host.Start(nodeID)
+	controlService := control.Start(control.Options{
+		Host: host, Router: s.options.Router, Server: s.options.Server, GetStateMachine: s.controlMachine.Load,
+		WallClock: s.options.WallClock, Logger: s.options.Logger, Registerer: s.options.Registerer,
+	})
+	defer controlService.Close()
+
+	// More workers than processors, so that reads that wait for the disk leave others running.
+	lookupWorkerCount := min(4*runtime.GOMAXPROCS(0), maxLookupWorkers)
+	for range lookupWorkerCount {
+		s.workers.Go(s.runLookupWorker)
+	}
+	s.workers.Go(s.runMaintenance)
+	s.registerHandlers()
+	s.options.Agent.StartHeartbeats(nodeID, s.fillHeartbeat)
+	s.isServing.Store(true)
+	s.options.Logger.Info("the metadata server has joined the cluster", "node_id", nodeID)
+
+	err = s.member.Run(s.ctx)
+
+	s.isServing.Store(false)
+	s.queryMutex.Lock()
+	s.cancel()
+	s.queryMutex.Unlock()
+	for range lookupWorkerCount {
+		s.lookupQueue <- nil
+	}
+	s.workers.Wait()
+	return err
+}
+
+func (s *Server) registerHandlers() {
+	server := s.options.Server
+	rpc.HandleAsync(server, protocol.Method_RAFT_MESSAGES, rpc.AccessNode, s.handleRaftMessages)
+	rpc.HandleAsync(server, protocol.Method_PROPOSE, rpc.AccessKey, s.handlePropose)
+	rpc.HandleAsync(server, protocol.Method_LOOKUP, rpc.AccessKey, s.handleLookup)
+	rpc.Handle(server, protocol.Method_RAFT_SNAPSHOT, rpc.AccessNode, trackHandler(s, s.handleRaftSnapshot))
+	rpc.Handle(server, protocol.Method_LIST_OBJECTS, rpc.AccessKey, trackHandler(s, s.handleListObjects))
+	rpc.Handle(server, protocol.Method_LIST_UPLOADS, rpc.AccessKey, trackHandler(s, s.handleListUploads))
+	rpc.Handle(server, protocol.Method_LIST_PARTS, rpc.AccessKey, trackHandler(s, s.handleListParts))
+	rpc.Handle(server, protocol.Method_GET_OUTCOME, rpc.AccessKey, trackHandler(s, s.handleGetOutcome))
+	rpc.Handle(server, protocol.Method_GET_VERDICTS, rpc.AccessNode, trackHandler(s, s.handleGetVerdicts))
+}
+
+func newStoppingError() error {
+	return protocol.Errorf(protocol.Code_UNAVAILABLE, "the metadata server is stopping")
+}
+
+// trackHandler keeps the database open while handle runs, and ends its context when the server stops.
+func trackHandler[Request any](s *Server, handle func(context.Context, *rpc.Call, *Request) (rpc.Message, error)) func(context.Context, *rpc.Call, *Request) (rpc.Message, error) {
+	return func(ctx context.Context, call *rpc.Call, request *Request) (rpc.Message, error) {
+		s.queryMutex.Lock()
+		if s.ctx.Err() != nil {
+			s.queryMutex.Unlock()
+			return nil, newStoppingError()
+		}
+		s.workers.Add(1)
+		s.queryMutex.Unlock()
+		defer s.workers.Done()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(s.ctx, cancel)()
+		return handle(ctx, call, request)
+	}
+}
+
+func sendReply(call *rpc.Call, response rpc.Message, err error) {
+	if err != nil {
+		call.Fail(err)
+	} else {
+		call.Reply(response)
+	}
+}
+
+// IsReady reports whether the server serves, and each of its replicas is a voter that knows a leader.
+func (s *Server) IsReady() bool {
+	return s.isServing.Load() && !s.isHandingOver.Load() && s.member.HasReadyReplicas()
+}
+
+// HandOver transfers the leadership of every group to other servers, for as long as ctx allows,
+// and keeps the server from leading again. It precedes Close in a graceful shutdown.
+func (s *Server) HandOver(ctx context.Context) {
+	s.isHandingOver.Store(true)
+	if s.isServing.Load() {
+		s.host.HandOverAll(ctx)
+	}
+}
+
+// Done is closed once the server has stopped serving, through Close or a fatal error. Close is required either way.
+func (s *Server) Done() <-chan struct{} { return s.done }
+
+// Err returns the fatal error that stopped the server, or nil.
+func (s *Server) Err() error {
+	select {
+	case <-s.done:
+		return s.runErr
+	default:
+		return nil
+	}
+}
+
+// Close stops the server and closes its store. It is idempotent.
+func (s *Server) Close() error {
+	s.closeOnce.Do(func() {
+		s.cancel()
+		<-s.done
+		s.closeErr = s.member.Close(s.runErr)
+		s.transport.pool.Close()
+		for _, state := range s.shards {
+			s.handleLeaderChange(state.id, false)
+		}
+		for len(s.lookupQueue) > 0 {
+			(<-s.lookupQueue).call.Fail(newStoppingError())
+		}
+	})
+	return s.closeErr
+}

@@ -1,0 +1,139 @@
+package metadata
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/curlew-genomics/cpstore/internal/control"
+	"github.com/curlew-genomics/cpstore/internal/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/shard"
+)
+
+// shardState is what the server keeps for a shard, whether or not it hosts a replica now.
+type shardState struct {
+	id uint32
+	// machine belongs to the latest replica. It is set before the replica can lead.
+	machine atomic.Pointer[shard.Shard]
+	// leadershipChangeCount is odd while the server leads the shard.
+	leadershipChangeCount atomic.Uint64
+	waiters               waiterSet
+	clock                 shardClock
+	deletes               deleteProgress
+}
+
+func (state *shardState) isLeader() bool { return state.leadershipChangeCount.Load()%2 == 1 }
+
+// shardRead brackets the database reads that follow a confirmation of leadership. If the reading
+// goroutine is delayed, the replica may be removed meanwhile, and its keys would then read as absent.
+type shardRead struct {
+	shard                 *shardState
+	machine               *shard.Shard
+	leadershipChangeCount uint64
+}
+
+func (state *shardState) beginRead() shardRead {
+	return shardRead{shard: state, leadershipChangeCount: state.leadershipChangeCount.Load(), machine: state.machine.Load()}
+}
+
+// checkResult returns the read's own error if the server has led the shard since beginRead, and otherwise NOT_LEADER.
+func (r shardRead) checkResult(readErr error) error {
+	if count := r.shard.leadershipChangeCount.Load(); count != r.leadershipChangeCount || count%2 == 0 {
+		return protocol.Errorf(protocol.Code_NOT_LEADER, "the leader of shard %d changed during the read", r.shard.id)
+	}
+	return readErr
+}
+
+// getShardState creates the state on first use. The host creates its machines before the shard count is known.
+func (s *Server) getShardState(shardID uint32) *shardState {
+	s.shardMutex.Lock()
+	defer s.shardMutex.Unlock()
+	if s.shardsByID[shardID] == nil {
+		s.shardsByID[shardID] = &shardState{
+			id:      shardID,
+			waiters: waiterSet{serverWaiterCount: &s.waiterCount, waiters: map[objectName]map[*waiter]struct{}{}},
+			deletes: deleteProgress{sequences: map[uint32]uint64{}},
+		}
+	}
+	return s.shardsByID[shardID]
+}
+
+func (s *Server) newStateMachine(groupID uint32, genesis *protocol.ClusterMap) multiraft.StateMachine {
+	if groupID == protocol.ControlGroupID {
+		machine := control.NewStateMachine(genesis, s.options.Router.Install)
+		s.controlMachine.Store(machine)
+		return machine
+	}
+	state := s.getShardState(groupID)
+	machine := shard.New(groupID, shard.Options{KeyPrefix: multiraft.KeyPrefix(groupID), OnKeysChanged: state.waiters.wakeKeys})
+	state.machine.Store(machine)
+	return machine
+}
+
+func (s *Server) handleLeaderChange(groupID uint32, isLeader bool) {
+	if groupID == protocol.ControlGroupID {
+		return
+	}
+	if state := s.getShardState(groupID); state.isLeader() != isLeader {
+		state.leadershipChangeCount.Add(1)
+		state.waiters.wakeAll()
+	}
+}
+
+// getShard returns the machine of the shard's latest local replica, or nil.
+func (s *Server) getShard(shardID uint32) *shard.Shard {
+	if s.checkShardIDs(shardID) != nil {
+		return nil
+	}
+	return s.shards[shardID].machine.Load()
+}
+
+func (s *Server) computeShardID(bucketID uint32, key string) uint32 {
+	return protocol.ComputeShardID(bucketID, key, uint32(len(s.shards)))
+}
+
+func (s *Server) checkShardIDs(shardIDs ...uint32) error {
+	for _, shardID := range shardIDs {
+		if int(shardID) >= len(s.shards) {
+			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "shard ID %d is not below shard_count %d", shardID, len(s.shards))
+		}
+	}
+	return nil
+}
+
+// confirmShards confirms distinct shards together. Each of them is in either reads or redirects.
+func (s *Server) confirmShards(ctx context.Context, shardIDs []uint32) (reads []shardRead, redirects []*protocol.Redirect, err error) {
+	if err := s.checkShardIDs(shardIDs...); err != nil {
+		return nil, nil, err
+	}
+	type confirmation struct {
+		shardID uint32
+		err     error
+	}
+	confirmations := make(chan confirmation, len(shardIDs))
+	for _, shardID := range shardIDs {
+		s.host.ConfirmRead(shardID, func(err error) { confirmations <- confirmation{shardID, err} })
+	}
+	for range shardIDs {
+		select {
+		case c := <-confirmations:
+			if c.err == nil {
+				reads = append(reads, s.shards[c.shardID].beginRead())
+			} else {
+				status, _ := s.host.GetStatus(c.shardID)
+				redirects = append(redirects, &protocol.Redirect{ShardId: c.shardID, LeaderNodeId: status.LeaderNodeID})
+			}
+		case <-ctx.Done():
+			return nil, nil, ctx.Err()
+		}
+	}
+	return reads, redirects, nil
+}
+
+// checkResults is checkResult for several shards.
+func checkResults(reads []shardRead, readErr error) error {
+	for _, read := range reads {
+		readErr = read.checkResult(readErr)
+	}
+	return readErr
+}

@@ -1,0 +1,94 @@
+package metadata
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/shard"
+)
+
+const (
+	// maxTickInterval leaves room below the cap of a tick, so that scheduling delays lose no shard time.
+	maxTickInterval = shard.MaxTickElapsedMs * time.Millisecond * 4 / 5
+	// ticksPerTimer is the least number of ticks in a read lease or a stage timeout.
+	ticksPerTimer = 8
+	// The shards and disks take turns in phases. All at once, a second's garbage would delay commits;
+	// one at a time, an idle server would fsync for each.
+	maxPhaseCount     = 32
+	minShardsPerPhase = 4
+)
+
+// shardClock measures the time that the next tick of a shard may claim.
+type shardClock struct {
+	// isTicking is set while a tick is proposed. Whoever sets it owns the other fields.
+	isTicking atomic.Bool
+	tickIndex uint64
+	// observedTime is when this server first saw tickIndex applied, which is no earlier than when it was applied.
+	observedTime time.Time
+}
+
+// observeTick returns the time since the tick at tickIndex was first observed.
+func (c *shardClock) observeTick(tickIndex uint64) time.Duration {
+	if c.observedTime.IsZero() || c.tickIndex != tickIndex {
+		c.tickIndex, c.observedTime = tickIndex, time.Now()
+	}
+	return time.Since(c.observedTime)
+}
+
+// runMaintenance ticks the shards that the server leads and drains their delete queues.
+func (s *Server) runMaintenance() {
+	phaseCount := min(max(len(s.shards)/minShardsPerPhase, 1), maxPhaseCount)
+	var stepInterval time.Duration
+	ticker := time.NewTicker(maxTickInterval)
+	defer ticker.Stop()
+	for phase := 0; ; phase = (phase + 1) % phaseCount {
+		view := s.options.Router.View()
+		tickInterval := min(maxTickInterval, view.Settings().ReadLease()/ticksPerTimer, view.Settings().StageTimeout()/ticksPerTimer)
+		if interval := tickInterval / time.Duration(phaseCount); interval != stepInterval {
+			stepInterval = interval
+			ticker.Reset(interval)
+		}
+		select {
+		case <-ticker.C:
+		case <-s.ctx.Done():
+			return
+		}
+		for index := phase; index < len(s.shards); index += phaseCount {
+			if state := s.shards[index]; state.isLeader() {
+				s.acknowledgeDeletes(state)
+				if state.clock.isTicking.CompareAndSwap(false, true) {
+					s.proposeTick(state)
+				}
+			}
+		}
+		s.startDeletes(view, phase, phaseCount)
+	}
+}
+
+// proposeTick requires state.clock.isTicking, and clears it once the shard has no more expiry work.
+//
+// A tick claims only time between the application of its predecessor and its own proposal, so the
+// claims never overlap and shard time cannot outrun real time. Of the ticks that follow an overwrite
+// in the log, only the first can claim time from before it; the shard's lease margin covers that tick's cap.
+func (s *Server) proposeTick(state *shardState) {
+	machine, settings := state.machine.Load(), s.options.Router.View().Settings()
+	previousIndex := machine.GetStats().LastTickIndex
+	tick := &protocol.Tick{
+		PreviousIndex:      previousIndex,
+		ElapsedMs:          min(uint64(state.clock.observeTick(previousIndex).Milliseconds()), shard.MaxTickElapsedMs),
+		ReadLeaseMs:        settings.ReadLeaseMs,
+		StageTimeoutMs:     settings.StageTimeoutMs,
+		MultipartTimeoutMs: settings.MultipartTimeoutMs,
+		WriteIdRetentionMs: settings.WriteIdRetentionMs,
+	}
+	s.proposeCommand(state.id, &protocol.Command{Operation: &protocol.Command_Tick{Tick: tick}}, func(_ *protocol.CommandResult, err error) {
+		stats := machine.GetStats()
+		state.clock.observeTick(stats.LastTickIndex)
+		if err == nil && stats.HasMoreWork && s.ctx.Err() == nil {
+			s.proposeTick(state)
+		} else {
+			state.clock.isTicking.Store(false)
+		}
+	})
+}

@@ -1,0 +1,41 @@
+package metadata
+
+import (
+	"context"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/routing"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// raftTransport is the multiraft.Transport. Its pool carries nothing else and snapshots
+// use the pool's bulk connections, so Raft messages queue only behind each other.
+type raftTransport struct {
+	router *routing.Router
+	pool   *rpc.Pool
+}
+
+func (t raftTransport) Send(nodeID uint32, batch []byte) {
+	if node := t.router.View().Node(nodeID); node != nil {
+		t.pool.Send(node.Address, rpc.Request{Method: protocol.Method_RAFT_MESSAGES, Payload: [][]byte{batch}})
+	}
+}
+
+func (t raftTransport) SendSnapshotChunk(ctx context.Context, nodeID uint32, chunk []byte) error {
+	node := t.router.View().Node(nodeID)
+	if node == nil {
+		return protocol.Errorf(protocol.Code_STALE_MAP, "node %d is not in the cluster map", nodeID)
+	}
+	request := rpc.Request{Method: protocol.Method_RAFT_SNAPSHOT, Payload: [][]byte{chunk}, IsBulk: true}
+	payload, err := t.pool.Call(ctx, node.Address, request)
+	payload.Release()
+	return err
+}
+
+func (s *Server) handleRaftMessages(call *rpc.Call, _ *protocol.Empty) {
+	sendReply(call, nil, s.host.Receive(call.Payload().Bytes))
+}
+
+func (s *Server) handleRaftSnapshot(_ context.Context, call *rpc.Call, _ *protocol.Empty) (rpc.Message, error) {
+	return nil, s.host.ReceiveSnapshotChunk(call.Payload().Bytes)
+}
