@@ -32,8 +32,8 @@ type group struct {
 	appliedIndex atomic.Uint64
 	// announcedTerm is the last term for which OnLeaderChange(true) has returned.
 	announcedTerm atomic.Uint64
-	applying     sync.WaitGroup // counts unfinished applyTasks
-	reads        groupReads     // guarded by readTracker.mutex
+	applying      sync.WaitGroup // counts unfinished applyTasks
+	reads         groupReads     // guarded by readTracker.mutex
 
 	// The event loop owns the remaining fields.
 	log           *raftlog.Group

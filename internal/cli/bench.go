@@ -1,0 +1,186 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"runtime"
+	"runtime/pprof"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/bench"
+)
+
+type benchCommand struct {
+	*application
+	options          bench.Options
+	processCount     int
+	printsTimeline   bool
+	printsHistograms bool
+	profilePath      string
+}
+
+func (a *application) newBenchCommand() *cobra.Command {
+	b := &benchCommand{application: a}
+	command := &cobra.Command{
+		Use:   "bench --workload NAME",
+		Short: "Measure a cluster or any S3 store, verifying every byte",
+		Long: "Run a workload in a new bucket and check that its history is linearizable.\n" +
+			"With --s3-endpoints, the credentials come from the configuration file or, without one,\n" +
+			"from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return b.run(command.Context()) },
+	}
+	b.addFlags(command.Flags())
+	cobra.CheckErr(command.MarkFlagRequired("workload"))
+	command.MarkFlagsMutuallyExclusive("processes", "generator-count")
+	return command
+}
+
+func (b *benchCommand) addFlags(flags *pflag.FlagSet) {
+	options := &b.options
+	flags.StringVar(&options.Workload, "workload", "", "one of "+strings.Join(bench.ListWorkloads(), ", "))
+	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "length of the measurement")
+	flags.DurationVar(&options.Warmup, "warmup", 2*time.Second, "load before the measurement")
+	flags.Float64Var(&options.Rate, "rate", 0, "operations per second in an open loop (default: a closed loop)")
+	flags.IntVar(&options.Concurrency, "concurrency", 0, "operations in flight (default: by workload)")
+	flags.IntVar(&options.ClientCount, "clients", 0, "clients with connections of their own (default: one per process)")
+	flags.IntVar(&options.KeyCount, "keys", 0, "number of keys; for publish, files per run (default: by workload)")
+	flags.Var(&options.Size, "size", "object size (default: by workload)")
+	flags.StringToIntVar(&options.Mix, "mix", nil, "peak, mixed-size: weights of put, get, stat, absent, list and delete (default put=4,get=15)")
+	flags.DurationSliceVar(&options.LateCommitDelays, "late-commit-delays", nil, "peak: 0.1% of the puts commit about this long after staging")
+	flags.DurationVar(&options.ReaderPause, "reader-pause", 0, "contention: how long each reader stops in mid-read")
+	flags.Var(&options.StreamSize, "stream-size", "large: also put and get one object of this size, such as 20GB")
+	flags.BoolVar(&options.KeepsObjects, "keep", false, "keep the bucket and its objects")
+	flags.StringSliceVar(&options.S3.Endpoints, "s3-endpoints", nil, "use S3 at these URLs or HOST:PORT addresses")
+	flags.StringVar(&options.S3.Region, "s3-region", "us-east-1", "region of the S3 signatures")
+	flags.IntVar(&b.processCount, "processes", 0, "divide the load among this many processes on this machine")
+	flags.StringVar(&options.Bucket, "bucket", "", "name of the new bucket, the same for all generators (default: random)")
+	flags.IntVar(&options.GeneratorCount, "generator-count", 0, "number of generators, each started with the same flags")
+	flags.IntVar(&options.GeneratorIndex, "generator-index", 0, "this generator's index, from 0; the first prints the result")
+	flags.DurationVar(&options.ClockUncertainty, "clock-uncertainty", 0, "bound on the error of each machine's clock, for the history check")
+	flags.BoolVar(&b.printsTimeline, "timeline", false, "also print a line for each second")
+	flags.BoolVar(&b.printsHistograms, "histograms", false, "include the latency histograms in the JSON result")
+	flags.StringVar(&b.profilePath, "cpu-profile", "", "write the first generator's CPU profile to this `FILE`")
+}
+
+func (b *benchCommand) run(ctx context.Context) error {
+	options := b.options
+	if b.processCount > 0 && options.GeneratorIndex == 0 {
+		options.Bucket = cmp.Or(options.Bucket, bench.NewBucketName())
+	}
+	options.GeneratorCount = cmp.Or(b.processCount, options.GeneratorCount)
+	if err := options.Complete(); err != nil {
+		return usageError{err}
+	}
+	if err := b.loadCredentials(&options); err != nil {
+		return err
+	}
+	if options.GeneratorIndex > 0 {
+		_, err := bench.Run(ctx, options)
+		return err
+	}
+	if b.profilePath != "" {
+		profile, err := os.Create(b.profilePath)
+		if err != nil {
+			return err
+		}
+		defer profile.Close()
+		if err := pprof.StartCPUProfile(profile); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	options.OnPhase = func(name string) { fmt.Fprintln(b.stderr, name) }
+	group, ctx := errgroup.WithContext(ctx)
+	if b.processCount > 1 {
+		// The processes divide the cores, as separate machines would.
+		threadCount := max(1, runtime.GOMAXPROCS(0)/b.processCount)
+		runtime.GOMAXPROCS(threadCount)
+		for index := 1; index < b.processCount; index++ {
+			group.Go(func() error { return b.runProcess(ctx, options.Bucket, index, threadCount) })
+		}
+	}
+	var result *bench.Result
+	group.Go(func() (err error) {
+		result, err = bench.Run(ctx, options)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return b.printBenchResult(result)
+}
+
+func (b *benchCommand) loadCredentials(options *bench.Options) (err error) {
+	if _, pathErr := b.getConfigPath(); pathErr == nil || len(options.S3.Endpoints) == 0 {
+		options.Config, err = b.loadClientConfig()
+		options.S3.AccessKey, options.S3.SecretKey = options.Config.AccessKey, options.Config.SecretKey
+		return err
+	}
+	options.S3.AccessKey, options.S3.SecretKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	if options.S3.AccessKey == "" || options.S3.SecretKey == "" {
+		return newUsageError("no credentials: pass --config FILE, or set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	return nil
+}
+
+// runProcess repeats this command line as another generator.
+func (b *benchCommand) runProcess(ctx context.Context, bucket string, index, threadCount int) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	process := exec.CommandContext(ctx, executable, slices.Concat(os.Args[1:], []string{"--bucket", bucket, "--generator-index", strconv.Itoa(index)})...)
+	process.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threadCount))
+	if output, err := process.CombinedOutput(); err != nil {
+		return fmt.Errorf("generator %d: %w: %s", index, err, output)
+	}
+	return nil
+}
+
+func (b *benchCommand) printBenchResult(result *bench.Result) error {
+	var err error
+	if b.printsTimeline {
+		for _, second := range result.Timeline {
+			err = errors.Join(err, b.printResult(second, "%4d s  %8d ops  %d failed  p99: put %.1f ms, get %.1f ms  max %.0f ms",
+				second.Index, second.OperationCount, second.FailedCount, second.PutP99Ms, second.GetP99Ms, second.MaxMs))
+		}
+	}
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "operation\tcount\tper second\tMiB/s\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\t")
+	for _, name := range slices.Sorted(maps.Keys(result.Operations)) {
+		row := result.Operations[name]
+		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.0f\t%.2f\t%.2f\t%.2f\t%.1f\t\n", name, row.Count, row.PerSecond, row.MiBPerSecond, row.P50Ms, row.P99Ms, row.P999Ms, row.MaxMs)
+		if !b.printsHistograms {
+			row.Histogram = nil
+			result.Operations[name] = row
+		}
+	}
+	err = errors.Join(err, table.Flush())
+	for _, name := range slices.Sorted(maps.Keys(result.Counts)) {
+		fmt.Fprintf(&text, "%s: %d\n", name, result.Counts[name])
+	}
+	for _, example := range slices.Concat(result.Errors, result.Violations) {
+		fmt.Fprintln(&text, quoteText(example))
+	}
+	err = errors.Join(err, b.printResult(result, "%s%.0f ops/s, CPU per op %.0f µs (generators %.0f µs), %d errors, %d violations",
+		&text, result.OpsPerSecond, result.MachineCPUMicroseconds, result.ClientCPUMicroseconds, result.ErrorCount, result.ViolationCount))
+	if result.ViolationCount > 0 {
+		err = errors.Join(err, fmt.Errorf("the run found %d violations", result.ViolationCount))
+	}
+	return err
+}

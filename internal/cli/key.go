@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"context"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/routing"
+)
+
+func (a *application) newKeyCommand() *cobra.Command {
+	list := &cobra.Command{
+		Use:   "list",
+		Short: "List the access keys, without their secrets",
+		Args:  cobra.NoArgs,
+		RunE:  a.runAdminRequest(a.listKeys),
+	}
+	revoke := &cobra.Command{
+		Use:   "revoke ACCESS_KEY",
+		Short: "Revoke an access key and close its connections",
+		Args:  cobra.ExactArgs(1),
+		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, arguments []string) error {
+			if err := admin.RevokeKey(ctx, router, arguments[0]); err != nil {
+				return err
+			}
+			return a.printResult(map[string]any{"access_key": arguments[0], "is_revoked": true}, "revoked %s", arguments[0])
+		}),
+	}
+	return newParentCommand("key", "Create, list and revoke access keys", a.newKeyCreateCommand(), list, revoke)
+}
+
+func (a *application) newKeyCreateCommand() *cobra.Command {
+	var readBuckets, writeBuckets []string
+	var isAdmin bool
+	var outputPath string
+	command := &cobra.Command{
+		Use:   "create NAME",
+		Short: "Create an access key for native and S3 clients",
+		Long:  "Create an access key. Its secret is shown once, or written to --output.",
+		Args:  cobra.ExactArgs(1),
+		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, arguments []string) error {
+			var grants []admin.Grant
+			for _, bucket := range readBuckets {
+				grants = append(grants, admin.Grant{Bucket: bucket, CanRead: true})
+			}
+			for _, bucket := range writeBuckets {
+				grants = append(grants, admin.Grant{Bucket: bucket, CanWrite: true})
+			}
+			key, err := admin.CreateKey(ctx, router, arguments[0], isAdmin, grants)
+			if err != nil {
+				return err
+			}
+			if outputPath == "" {
+				return a.printResult(key, "access_key = %q\nsecret_key = %q", key.ID, key.Secret)
+			}
+			clientConfig, err := a.loadClientConfig()
+			if err != nil {
+				return err
+			}
+			clientConfig.AccessKey, clientConfig.SecretKey, key.Secret = key.ID, key.Secret, ""
+			if err := config.WriteFile(outputPath, clientConfig); err != nil {
+				return err
+			}
+			return a.printResult(key, "wrote the configuration of key %s to %s", key.ID, outputPath)
+		}),
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&readBuckets, "read", nil, "grant reading and listing `BUCKET`, or '*' for all; repeatable")
+	flags.StringSliceVar(&writeBuckets, "write", nil, "grant writing and deleting in `BUCKET`, or '*' for all; repeatable")
+	flags.BoolVar(&isAdmin, "admin", false, "grant everything, including changes to the cluster")
+	flags.StringVar(&outputPath, "output", "", "write a client configuration with the new key to `FILE`")
+	command.MarkFlagsOneRequired("read", "write", "admin")
+	return command
+}
+
+func (a *application) listKeys(ctx context.Context, router *routing.Router, _ []string) error {
+	keys, err := admin.ListKeys(ctx, router)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		var rights []string
+		addRight := func(isSet bool, description string) {
+			if isSet {
+				rights = append(rights, description)
+			}
+		}
+		addRight(key.IsRevoked, "REVOKED")
+		addRight(key.IsAdmin, "admin")
+		for _, grant := range key.Grants {
+			addRight(grant.CanRead, "read:"+grant.Bucket)
+			addRight(grant.CanWrite, "write:"+grant.Bucket)
+		}
+		if err := a.printResult(key, "%s  %-20s  %s", key.ID, quoteText(key.Name), strings.Join(rights, " ")); err != nil {
+			return err
+		}
+	}
+	return nil
+}

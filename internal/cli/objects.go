@@ -1,0 +1,190 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-genomics/cpstore/client"
+)
+
+type objectResult struct {
+	Bucket       string            `json:"bucket"`
+	Key          string            `json:"key"`
+	Version      uint64            `json:"version"`
+	Size         int64             `json:"size"`
+	IsPrefix     bool              `json:"is_prefix,omitzero"`
+	Checksum     client.Checksum   `json:"checksum,omitzero"`
+	ModifiedAt   time.Time         `json:"modified_at,omitzero"`
+	WriteID      client.WriteID    `json:"write_id,omitzero"`
+	UserMetadata map[string]string `json:"user_metadata,omitempty"`
+}
+
+type outcomeResult struct {
+	Key     string         `json:"key"`
+	Outcome string         `json:"outcome"`
+	Version uint64         `json:"version,omitzero"`
+	WriteID client.WriteID `json:"write_id"`
+}
+
+func newObjectResult(info client.ObjectInfo) objectResult {
+	return objectResult{
+		Bucket: info.Bucket, Key: info.Key, Version: info.Version, Size: info.Size, Checksum: info.Checksum,
+		ModifiedAt: info.ModifiedAt.UTC(), WriteID: info.WriteID, UserMetadata: info.UserMetadata,
+	}
+}
+
+func (a *application) printObject(info client.ObjectInfo) error {
+	metadata := ""
+	if len(info.UserMetadata) > 0 {
+		metadata = fmt.Sprintf("  metadata=%q", info.UserMetadata)
+	}
+	return a.printResult(newObjectResult(info), "%s/%s  version=%d  size=%d  modified=%s  write_id=%s%s",
+		info.Bucket, quoteText(info.Key), info.Version, info.Size, formatTime(info.ModifiedAt), info.WriteID, metadata)
+}
+
+func (a *application) printOutcome(bucket, key string, outcome client.Outcome) error {
+	version := ""
+	if outcome.Kind == client.OutcomeCommitted {
+		version = fmt.Sprintf("  version=%d", outcome.Version)
+	}
+	return a.printResult(outcomeResult{Key: key, Outcome: outcome.Kind.String(), Version: outcome.Version, WriteID: outcome.WriteID},
+		"%s/%s  %s%s  write_id=%s", bucket, quoteText(key), outcome.Kind, version, outcome.WriteID)
+}
+
+func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339) }
+
+func (a *application) newStatCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "stat BUCKET/KEY",
+		Short: "Show an object's version, size and metadata",
+		Args:  cobra.ExactArgs(1),
+		RunE: a.runOnObject(0, func(ctx context.Context, store *client.Client, bucket, key string, _ []string) error {
+			info, err := store.Stat(ctx, bucket, key)
+			if err != nil {
+				return err
+			}
+			return a.printObject(info)
+		}),
+	}
+}
+
+func (a *application) newListCommand() *cobra.Command {
+	var isRecursive bool
+	command := &cobra.Command{
+		Use:   "ls BUCKET[/PREFIX]",
+		Short: "List keys in byte order",
+		Args:  cobra.ExactArgs(1),
+		RunE: a.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+			bucket, prefix, _ := strings.Cut(arguments[0], "/")
+			options := client.ListOptions{Prefix: prefix, Delimiter: "/"}
+			if isRecursive {
+				options.Delimiter = ""
+			}
+			output := bufio.NewWriter(a.stdout)
+			a.stdout = output
+			for entry, err := range store.List(ctx, bucket, options) {
+				if err == nil {
+					err = a.printListEntry(entry)
+				}
+				if err != nil {
+					return errors.Join(err, output.Flush())
+				}
+			}
+			return output.Flush()
+		}),
+	}
+	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "list every key instead of grouping at the next /")
+	return command
+}
+
+func (a *application) printListEntry(entry client.ListEntry) error {
+	if entry.IsPrefix {
+		return a.printResult(objectResult{Bucket: entry.Bucket, Key: entry.Key, IsPrefix: true}, "%46s  %s", "PREFIX", quoteText(entry.Key))
+	}
+	return a.printResult(newObjectResult(entry.ObjectInfo), "%s %10d %14d  %s", formatTime(entry.ModifiedAt), entry.Version, entry.Size, quoteText(entry.Key))
+}
+
+func (a *application) newRemoveCommand() *cobra.Command {
+	var options client.DeleteOptions
+	command := &cobra.Command{
+		Use:   "rm BUCKET/KEY",
+		Short: "Delete an object; deleting an absent key succeeds",
+		Args:  cobra.ExactArgs(1),
+		RunE: a.runOnObject(0, func(ctx context.Context, store *client.Client, bucket, key string, _ []string) error {
+			outcome, err := store.Delete(ctx, bucket, key, options)
+			if err != nil {
+				return err
+			}
+			return a.printOutcome(bucket, key, outcome)
+		}),
+	}
+	addWriteFlags(command, &options.Identity, &options.Condition)
+	return command
+}
+
+func (a *application) newWaitCommand() *cobra.Command {
+	var afterVersion uint64
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "wait BUCKET/KEY",
+		Short: "Block until a key exists, or has a newer version",
+		Args:  cobra.ExactArgs(1),
+		RunE: a.runOnObject(0, func(ctx context.Context, store *client.Client, bucket, key string, _ []string) error {
+			if timeout > 0 {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(ctx, timeout)
+				defer cancel()
+			}
+			info, err := store.Wait(ctx, bucket, key, afterVersion)
+			if errors.Is(err, context.DeadlineExceeded) {
+				// Not ErrNotFound: an unreachable shard also ends in a timeout.
+				return fmt.Errorf("wait %s/%s: no version above %d was seen within %s", bucket, quoteText(key), afterVersion, timeout)
+			}
+			if err != nil {
+				return err
+			}
+			return a.printObject(info)
+		}),
+	}
+	command.Flags().Uint64Var(&afterVersion, "after-version", 0, "wait for a version above `N`")
+	command.Flags().DurationVar(&timeout, "timeout", 0, "fail after this long (default: never)")
+	return command
+}
+
+func (a *application) newResolveCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "resolve BUCKET/KEY WRITE_ID",
+		Short: "Settle a write whose outcome is unknown",
+		Long:  "Print the write's outcome. If it has none yet, abort it, so that it can never commit.",
+		Args:  cobra.ExactArgs(2),
+		RunE: a.runOnObject(0, func(ctx context.Context, store *client.Client, bucket, key string, arguments []string) error {
+			writeID, err := client.ParseWriteID(arguments[1])
+			if err != nil {
+				return usageError{err}
+			}
+			outcome, err := store.Resolve(ctx, bucket, key, writeID)
+			if err != nil {
+				return err
+			}
+			return a.printOutcome(bucket, key, outcome)
+		}),
+	}
+}
+
+func (a *application) newWriteIDCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "write-id",
+		Short: "Generate an ID for --write-id",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			writeID := client.NewWriteID()
+			return a.printResult(map[string]any{"write_id": writeID}, "%s", writeID)
+		},
+	}
+}

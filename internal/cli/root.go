@@ -1,0 +1,161 @@
+// Package cli implements the cpstore command line.
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/routing"
+)
+
+const configEnvironmentVariable = "CPSTORE_CONFIG"
+
+// application holds the global flags and the standard streams.
+type application struct {
+	configPath     string
+	isJSON         bool
+	requestTimeout time.Duration
+	stdin          io.Reader
+	stdout, stderr io.Writer
+	// hasStarted separates cobra's usage errors from the errors of a running command.
+	hasStarted bool
+}
+
+// Run executes a command line and returns its exit code.
+func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	// A second signal terminates the process at once.
+	context.AfterFunc(ctx, stop)
+
+	app := &application{stdin: stdin, stdout: stdout, stderr: stderr}
+	root := app.newRootCommand()
+	root.SetArgs(arguments)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	if !app.hasStarted {
+		err = usageError{err}
+	}
+	return app.reportError(command, err)
+}
+
+func (a *application) newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "cpstore",
+		Short:         "An erasure-coded object store in which a write is fully visible or not at all",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			// Cobra checks these after this hook.
+			err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+			a.hasStarted = err == nil
+			return err
+		},
+	}
+	flags := root.PersistentFlags()
+	flags.StringVar(&a.configPath, "config", "", "configuration file (default $"+configEnvironmentVariable+")")
+	flags.BoolVar(&a.isJSON, "json", false, "print one JSON object per line")
+	flags.DurationVar(&a.requestTimeout, "request-timeout", client.DefaultTimeout, "how long each request is retried")
+
+	addGroup := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, command := range commands {
+			command.GroupID = title
+			root.AddCommand(command)
+		}
+	}
+	addGroup("Objects", a.newPutCommand(), a.newGetCommand(), a.newStatCommand(), a.newListCommand(), a.newRemoveCommand(),
+		a.newWaitCommand(), a.newResolveCommand(), a.newWriteIDCommand(), a.newBucketCommand())
+	addGroup("Administration", a.newStatusCommand(), a.newFsckCommand(), a.newLocateCommand(), a.newKeyCommand(), a.newDrainCommand(), a.newSettingsCommand(), a.newBenchCommand())
+	addGroup("Servers", append(a.newNodeCommands(), a.newDevCommand(), a.newInitCommand(), a.newStartCommand())...)
+	root.AddCommand(a.newVersionCommand())
+	return root
+}
+
+// newParentCommand returns a command that only holds subcommands, and refuses an unknown one.
+func newParentCommand(use, short string, subcommands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(*cobra.Command, []string) error {
+		return newUsageError("%s needs a subcommand", use)
+	}}
+	command.AddCommand(subcommands...)
+	return command
+}
+
+func (a *application) getConfigPath() (string, error) {
+	path := cmp.Or(a.configPath, os.Getenv(configEnvironmentVariable))
+	if path == "" {
+		return "", newUsageError("no configuration: pass --config FILE or set %s", configEnvironmentVariable)
+	}
+	return path, nil
+}
+
+func (a *application) loadClientConfig() (client.Config, error) {
+	path, err := a.getConfigPath()
+	if err != nil {
+		return client.Config{}, err
+	}
+	clientConfig, err := client.LoadConfig(path)
+	if err != nil {
+		return client.Config{}, fmt.Errorf("load the configuration: %w", err)
+	}
+	clientConfig.Timeout = a.requestTimeout
+	return clientConfig, nil
+}
+
+type runFunction func(command *cobra.Command, arguments []string) error
+
+// runWithClient adapts a command body that needs a client.
+func (a *application) runWithClient(run func(ctx context.Context, store *client.Client, arguments []string) error) runFunction {
+	return func(command *cobra.Command, arguments []string) error {
+		clientConfig, err := a.loadClientConfig()
+		if err != nil {
+			return err
+		}
+		store, err := client.New(clientConfig)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		return run(command.Context(), store, arguments)
+	}
+}
+
+// runWithRouter adapts an administrative command body.
+func (a *application) runWithRouter(run func(ctx context.Context, router *routing.Router, arguments []string) error) runFunction {
+	return func(command *cobra.Command, arguments []string) error {
+		clientConfig, err := a.loadClientConfig()
+		if err != nil {
+			return err
+		}
+		router, err := clientConfig.NewRouter(slog.New(slog.DiscardHandler))
+		if err != nil {
+			return err
+		}
+		defer router.Close()
+		return run(command.Context(), router, arguments)
+	}
+}
+
+// runAdminRequest is runWithRouter for a body that must finish within the request timeout.
+func (a *application) runAdminRequest(run func(ctx context.Context, router *routing.Router, arguments []string) error) runFunction {
+	return a.runWithRouter(func(ctx context.Context, router *routing.Router, arguments []string) error {
+		ctx, cancel := context.WithTimeout(ctx, a.requestTimeout)
+		defer cancel()
+		return run(ctx, router, arguments)
+	})
+}

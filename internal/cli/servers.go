@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/inventory"
+	"github.com/curlew-genomics/cpstore/internal/node"
+	"github.com/curlew-genomics/cpstore/internal/supervisor"
+)
+
+// newNodeCommands returns `node`, which runs any role, and one command for each role.
+func (a *application) newNodeCommands() []*cobra.Command {
+	return []*cobra.Command{
+		a.newNodeCommand("node", "Run the node that --config describes"),
+		a.newNodeCommand(config.RoleStorage, "Run a storage server"),
+		a.newNodeCommand(config.RoleMetadata, "Run a metadata server"),
+		a.newNodeCommand(config.RoleGateway, "Run an S3 gateway"),
+	}
+}
+
+func (a *application) newNodeCommand(name, short string) *cobra.Command {
+	var logLevel slog.Level
+	command := &cobra.Command{
+		Use:   name + " --config FILE",
+		Short: short,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			path, err := a.getConfigPath()
+			if err != nil {
+				return err
+			}
+			nodeConfig, err := config.LoadNode(path)
+			if err != nil {
+				return err
+			}
+			if name != "node" && name != nodeConfig.Role {
+				return newUsageError("%s has role %s, expected %s", path, nodeConfig.Role, name)
+			}
+			logOptions := &slog.HandlerOptions{Level: logLevel}
+			var handler slog.Handler = slog.NewTextHandler(a.stderr, logOptions)
+			if a.isJSON {
+				handler = slog.NewJSONHandler(a.stderr, logOptions)
+			}
+			return node.Run(command.Context(), nodeConfig, node.NewEnvironment(slog.New(handler)))
+		},
+	}
+	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	return command
+}
+
+func (a *application) newInitCommand() *cobra.Command {
+	var rotationStep string
+	command := &cobra.Command{
+		Use:   "init INVENTORY DIR",
+		Short: "Generate the CA, the credentials and each node's configuration",
+		Long: "Write DIR/nodes/NAME.toml for each node of the inventory, DIR/client.toml for the first administrator,\n" +
+			"and DIR/secrets.toml. Run it again on the same DIR after changing the inventory.",
+		Args: cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			nodes, err := inventory.Load(arguments[0])
+			if err != nil {
+				return err
+			}
+			deployment, err := inventory.Write(nodes, arguments[1], rotationStep)
+			if err != nil {
+				return err
+			}
+			clusterID, isTLS := deployment.Client.ClusterID, deployment.Client.CACertificate != ""
+			return a.printResult(map[string]any{"cluster_id": clusterID, "node_count": len(deployment.Nodes), "tls": isTLS},
+				"wrote %d node configurations of cluster %s to %s (tls=%t)", len(deployment.Nodes), clusterID, arguments[1], isTLS)
+		},
+	}
+	command.Flags().StringVar(&rotationStep, "rotate", "", "one `STEP` of replacing the CA and the node secret: add, then switch, then retire")
+	return command
+}
+
+func (a *application) newStartCommand() *cobra.Command {
+	var machine, logDirectory string
+	command := &cobra.Command{
+		Use:   "start DIR --machine NAME",
+		Short: "Run every node of one machine, from a directory that init wrote",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			processes, err := startMachine(arguments[0], machine, logDirectory)
+			defer supervisor.StopAll(processes)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(a.stderr, "started %d nodes; logs are in %s\n", len(processes), logDirectory)
+			return a.watchProcesses(command.Context(), processes)
+		},
+	}
+	command.Flags().StringVar(&machine, "machine", "", "the nodes' machine label; in an inventory it defaults to the host of their address")
+	command.Flags().StringVar(&logDirectory, "log-dir", "/var/log/cpstore", "directory for NAME.log of each node")
+	cobra.CheckErr(command.MarkFlagRequired("machine"))
+	return command
+}
+
+// startMachine returns the processes that it started, also on error.
+func startMachine(directory, machine, logDirectory string) ([]*supervisor.Process, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	nodesDirectory := filepath.Join(directory, inventory.NodesDirectoryName)
+	entries, err := os.ReadDir(nodesDirectory)
+	if err != nil {
+		return nil, err
+	}
+	var processes []*supervisor.Process
+	for _, entry := range entries {
+		path := filepath.Join(nodesDirectory, entry.Name())
+		if filepath.Ext(path) != ".toml" {
+			continue
+		}
+		nodeConfig, err := config.LoadNode(path)
+		if err != nil {
+			return processes, err
+		}
+		if nodeConfig.ToProto().Machine != machine {
+			continue
+		}
+		process, err := supervisor.Start(nodeConfig.Name, []string{executable, "node", "--config", path}, logDirectory)
+		if err != nil {
+			return processes, err
+		}
+		processes = append(processes, process)
+	}
+	if len(processes) == 0 {
+		return nil, fmt.Errorf("no node in %s has machine %q", nodesDirectory, machine)
+	}
+	return processes, nil
+}
+
+// errAllNodesExited ends `start`, so that its own supervisor notices.
+var errAllNodesExited = errors.New("every node has exited")
+
+// watchProcesses reports each exit until ctx ends or no process is left.
+func (a *application) watchProcesses(ctx context.Context, processes []*supervisor.Process) error {
+	exits := make(chan *supervisor.Process, len(processes))
+	for _, process := range processes {
+		go func() {
+			<-process.Exited()
+			exits <- process
+		}()
+	}
+	for range processes {
+		select {
+		case <-ctx.Done():
+			return nil
+		case process := <-exits:
+			fmt.Fprintln(a.stderr, process.DescribeExit())
+		}
+	}
+	return errAllNodesExited
+}

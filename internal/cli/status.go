@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/routing"
+)
+
+func (a *application) newStatusCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "status",
+		Short: "Show the nodes, the shards, repair and reclamation",
+		Args:  cobra.NoArgs,
+		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, _ []string) error {
+			status, err := admin.GetStatus(ctx, router)
+			if err != nil {
+				return err
+			}
+			return a.printResult(status, "%s", formatStatus(status))
+		}),
+	}
+}
+
+func formatStatus(status *admin.Status) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NODE\tADDRESS\tRACK\tSTATE\tDETAILS")
+	for _, node := range status.Nodes {
+		state, details := node.State, ""
+		if node.IsDown {
+			state += ", down"
+		}
+		if node.ReplicaCount > 0 {
+			details = fmt.Sprintf("leads %d of %d groups", node.LeaderCount, node.ReplicaCount)
+		}
+		var disks []string
+		for _, disk := range node.Disks {
+			description := fmt.Sprintf("disk %d: %s", disk.ID, humanize.IBytes(disk.StoredBytes))
+			if disk.State != "active" {
+				description += " " + disk.State
+			}
+			if disk.IsOffline {
+				description += " offline"
+			}
+			disks = append(disks, description)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s%s\n", quoteText(node.Name), quoteText(node.Address), quoteText(node.Rack), state, details, strings.Join(disks, ", "))
+	}
+	table.Flush()
+	capacity, repair, reclamation := status.Capacity, status.Repair, status.Reclamation
+	fmt.Fprintf(&text, "\nobjects:      %d, %s\n", status.ObjectCount, humanize.IBytes(status.ObjectBytes))
+	fmt.Fprintf(&text, "capacity:     %s stored, %s free\n", humanize.IBytes(capacity.StoredBytes), humanize.IBytes(capacity.FreeBytes))
+	fmt.Fprintf(&text, "shards:       %d, %d under-replicated, %d without a leader\n", status.ShardCount, status.UnderReplicatedShardCount, status.LeaderlessShardCount)
+	fmt.Fprintf(&text, "stripes:      %d degraded, %d unreadable\n", status.DegradedStripeCount, status.UnreadableStripeCount)
+	fmt.Fprintf(&text, "repair:       %d fragments rebuilt, %s/s; %d disks lost, %d draining\n",
+		repair.RepairedFragmentCount, humanize.IBytes(uint64(repair.BytesPerSecond)), repair.LostDiskCount, repair.DrainingDiskCount)
+	fmt.Fprintf(&text, "reclamation:  %d deletes queued, %d fragments unconfirmed (oldest %.0f s)",
+		reclamation.QueuedDeleteCount, reclamation.UnconfirmedFragmentCount, reclamation.OldestUnconfirmedAgeSeconds)
+	return text.String()
+}
+
+func (a *application) newFsckCommand() *cobra.Command {
+	var options admin.CheckOptions
+	command := &cobra.Command{
+		Use:   "fsck",
+		Short: "Check that every object has its fragments, and count orphans",
+		Long:  "Check every object against the storage servers. The exit code is 1 if an object is unreadable.",
+		Args:  cobra.NoArgs,
+		RunE: a.runWithRouter(func(ctx context.Context, router *routing.Router, _ []string) error {
+			bar := a.newCountProgressBar("shards and disks")
+			options.Progress = func(doneCount, totalCount int) { bar.set(int64(doneCount), int64(totalCount)) }
+			result, err := admin.CheckCluster(ctx, router, options)
+			bar.close()
+			if err != nil {
+				return err
+			}
+			var details strings.Builder
+			for _, name := range result.UnreadableObjects {
+				fmt.Fprintf(&details, "unreadable: %s\n", quoteText(name))
+			}
+			for _, disk := range result.UnreachableDisks {
+				fmt.Fprintf(&details, "unreachable: disk %d of %s (%s)\n", disk.ID, quoteText(disk.Node), disk.State)
+			}
+			err = a.printResult(result, "%s%d objects, %d degraded stripes, %d unreadable objects, %d orphan fragments",
+				&details, result.ObjectCount, result.DegradedStripeCount, result.UnreadableObjectCount, result.OrphanFragmentCount)
+			if err == nil && result.UnreadableObjectCount > 0 {
+				err = fmt.Errorf("%d objects are unreadable", result.UnreadableObjectCount)
+			}
+			return err
+		}),
+	}
+	command.Flags().BoolVar(&options.VerifyData, "verify-data", false, "also read and verify every fragment")
+	return command
+}
+
+func (a *application) newLocateCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "locate BUCKET/KEY",
+		Short: "Show an object's shard, its leader and the servers of its first stripes",
+		Args:  cobra.ExactArgs(1),
+		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, arguments []string) error {
+			bucket, key, err := parseObjectPath(arguments[0])
+			if err != nil {
+				return err
+			}
+			location, err := admin.Locate(ctx, router, bucket, key)
+			if err != nil {
+				return err
+			}
+			var stripes strings.Builder
+			for _, stripe := range location.Stripes {
+				fmt.Fprintf(&stripes, "\nstripe at %d: %d+%d on %s", stripe.Offset,
+					stripe.DataFragmentCount, len(stripe.Nodes)-stripe.DataFragmentCount, quoteText(strings.Join(stripe.Nodes, " ")))
+			}
+			return a.printResult(location, "shard: %d\nleader: %s%s", location.ShardID, quoteText(location.Leader), &stripes)
+		}),
+	}
+}

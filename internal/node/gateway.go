@@ -1,0 +1,51 @@
+package node
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/s3"
+)
+
+const (
+	gatewayRegion      = "us-east-1"
+	gatewayMemoryLimit = 1 << 30
+)
+
+// startGateway serves S3 with the node's credential; the handler checks each caller's grants.
+func (n *Node) startGateway() error {
+	logger := n.environment.Logger
+	store, err := client.New(n.getClientConfig(), client.WithMemoryLimit(gatewayMemoryLimit), client.WithLogger(logger))
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, store.Close)
+	listener, err := n.environment.Network.Listen(cmp.Or(n.config.ListenAddress, n.config.Address))
+	if err != nil {
+		return err
+	}
+	server := s3.NewServer(s3.NewHandler(s3.Options{
+		Client: store, Router: n.router, Region: gatewayRegion, Domain: n.config.Domain,
+		WallClock: n.environment.WallClock, Logger: logger, Registerer: n.registry,
+	}), n.tlsConfig, logger)
+	n.closers = append(n.closers, server.Close)
+	n.runInBackground(func() error { return server.Serve(listener) })
+	n.handOver = func(ctx context.Context) {
+		if err := server.Shutdown(ctx); err != nil {
+			logger.Warn("closing the S3 requests that are still in progress", "error", err)
+		}
+	}
+
+	// A gateway with a cached map serves while the control group is down; registration only lists it in the status.
+	n.isRoleReady = func() bool { return n.router.View() != nil }
+	n.runInBackground(func() error {
+		registration, err := n.agent.Register(n.ctx, n.config.ToProto(), nil)
+		if err == nil {
+			n.agent.StartHeartbeats(registration.NodeId, func(*protocol.HeartbeatRequest) {})
+		}
+		return err
+	})
+	return nil
+}

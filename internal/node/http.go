@@ -1,0 +1,86 @@
+package node
+
+import (
+	"crypto/subtle"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
+)
+
+const (
+	httpReadTimeout = 10 * time.Second
+	// httpWriteTimeout leaves time for a CPU profile.
+	httpWriteTimeout   = 2 * time.Minute
+	httpMaxHeaderBytes = 16 << 10
+	httpMaxConnections = 256
+)
+
+// serveHTTP serves the operator's endpoints. Metrics and health checks name no
+// key or bucket and need no credentials; everything else needs an admin key.
+func (n *Node) serveHTTP() error {
+	if n.config.HTTPAddress == "" {
+		return nil
+	}
+	listener, err := n.listenHTTP(n.config.HTTPAddress)
+	if err != nil {
+		return err
+	}
+	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+
+	adminRoutes := http.NewServeMux()
+	adminRoutes.HandleFunc("GET /debug/pprof/", pprof.Index)
+	adminRoutes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	adminRoutes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
+	routes.Handle("GET /healthz", newCheckHandler(func() bool { return n.ctx.Err() == nil }))
+	routes.Handle("GET /readyz", newCheckHandler(n.IsReady))
+	routes.Handle("GET /debug/", n.requireAdmin(adminRoutes))
+
+	server := &http.Server{
+		Handler: routes, ReadTimeout: httpReadTimeout, WriteTimeout: httpWriteTimeout, MaxHeaderBytes: httpMaxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(n.environment.Logger.Handler(), slog.LevelDebug),
+	}
+	n.closers = append(n.closers, server.Close)
+	n.runInBackground(func() error { return server.Serve(netutil.LimitListener(listener, httpMaxConnections)) })
+	return nil
+}
+
+func (n *Node) listenHTTP(address string) (net.Listener, error) {
+	listener, err := n.environment.Network.Listen(address)
+	if err != nil || n.tlsConfig == nil {
+		return listener, err
+	}
+	return tls.NewListener(listener, n.tlsConfig), nil
+}
+
+func newCheckHandler(isPassing func() bool) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		statusCode := http.StatusServiceUnavailable
+		if isPassing() {
+			statusCode = http.StatusOK
+		}
+		http.Error(writer, http.StatusText(statusCode), statusCode)
+	})
+}
+
+// requireAdmin admits HTTP Basic requests whose user and password are an admin key's ID and secret.
+func (n *Node) requireAdmin(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		keyID, secret, _ := request.BasicAuth()
+		if !n.isAdmin(keyID) || subtle.ConstantTimeCompare([]byte(secret), []byte(n.router.View().Key(keyID).GetSecret())) != 1 {
+			writer.Header().Set("WWW-Authenticate", `Basic realm="cpstore"`)
+			http.Error(writer, "an admin access key and its secret are required", http.StatusUnauthorized)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}

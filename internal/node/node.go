@@ -1,0 +1,209 @@
+// Package node assembles and runs one server of any role.
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/curlew-genomics/cpstore/internal/agent"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/routing"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// handOverTimeout bounds the graceful part of a shutdown.
+const handOverTimeout = 10 * time.Second
+
+// Environment is everything outside the process that a node uses, so that tests can replace it.
+type Environment struct {
+	FS        filesystem.FS
+	Network   rpc.Network
+	WallClock func() time.Time
+	Logger    *slog.Logger
+}
+
+// NewEnvironment returns the operating system's environment.
+func NewEnvironment(logger *slog.Logger) Environment {
+	return Environment{FS: filesystem.NewOS(), Network: rpc.TCP{}, WallClock: time.Now, Logger: logger}
+}
+
+// Node is a running server.
+type Node struct {
+	config      config.Node
+	environment Environment
+	tlsConfig   *tls.Config
+	registry    *prometheus.Registry
+	router      *routing.Router
+	server      *rpc.Server
+	agent       *agent.Agent
+
+	// The role sets these two.
+	isRoleReady func() bool
+	handOver    func(context.Context)
+	isStopping  atomic.Bool
+
+	// ctx ends on Close, or with the cause of a failure.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// closers run in reverse order.
+	closers    []func() error
+	goroutines sync.WaitGroup
+	closeOnce  sync.Once
+}
+
+// Run starts a node and shuts it down gracefully when ctx ends. It returns early if the node fails.
+func Run(ctx context.Context, nodeConfig config.Node, environment Environment) error {
+	node, err := Start(nodeConfig, environment)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		return node.Shutdown()
+	case <-node.Done():
+		return errors.Join(context.Cause(node.ctx), node.Close())
+	}
+}
+
+// Start recovers a node's local state and starts serving. The node joins the cluster in the background.
+func Start(nodeConfig config.Node, environment Environment) (*Node, error) {
+	environment.Logger = environment.Logger.With("node", nodeConfig.Name)
+	n := &Node{config: nodeConfig, environment: environment, registry: prometheus.NewRegistry(), handOver: func(context.Context) {}}
+	n.ctx, n.cancel = context.WithCancelCause(context.Background())
+	startRole := map[string]func() error{
+		config.RoleStorage: n.startStorage, config.RoleMetadata: n.startMetadata, config.RoleGateway: n.startGateway,
+	}[nodeConfig.Role]
+	for _, step := range []func() error{nodeConfig.Validate, n.lockDirectory, n.connect, startRole, n.serveHTTP} {
+		if err := step(); err != nil {
+			return nil, errors.Join(fmt.Errorf("start node %s: %w", nodeConfig.Name, err), n.Close())
+		}
+	}
+	environment.Logger.Info("started", "role", nodeConfig.Role, "address", nodeConfig.Address, "tls", n.tlsConfig != nil)
+	return n, nil
+}
+
+// IsReady reports whether the node has joined the cluster and is serving.
+func (n *Node) IsReady() bool { return !n.isStopping.Load() && n.ctx.Err() == nil && n.isRoleReady() }
+
+// Done is closed once the node has failed or been closed.
+func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
+
+// Metrics returns the node's registry.
+func (n *Node) Metrics() prometheus.Gatherer { return n.registry }
+
+// Shutdown hands over leadership or finishes the S3 requests in progress, then closes the node.
+func (n *Node) Shutdown() error {
+	n.environment.Logger.Info("shutting down")
+	n.isStopping.Store(true)
+	ctx, cancel := context.WithTimeout(n.ctx, handOverTimeout)
+	defer cancel()
+	n.handOver(ctx)
+	return n.Close()
+}
+
+// Close stops the node without a handover. Only the first call has an effect.
+func (n *Node) Close() (err error) {
+	n.closeOnce.Do(func() {
+		n.cancel(nil)
+		if n.agent != nil {
+			// Its heartbeats call into the role.
+			n.agent.Close()
+		}
+		for _, closeResource := range slices.Backward(n.closers) {
+			err = errors.Join(err, closeResource())
+		}
+		n.goroutines.Wait()
+	})
+	return err
+}
+
+func (n *Node) onClose(closeResource func()) {
+	n.closers = append(n.closers, func() error {
+		closeResource()
+		return nil
+	})
+}
+
+// runInBackground makes the node fail if task returns an error before Close.
+func (n *Node) runInBackground(task func() error) {
+	n.goroutines.Go(func() {
+		if err := task(); err != nil {
+			n.cancel(err)
+		}
+	})
+}
+
+func (n *Node) lockDirectory() error {
+	fileSystem, directory := n.environment.FS, n.config.DataDirectory
+	if err := filesystem.CreateDirectory(fileSystem, directory); err != nil {
+		return err
+	}
+	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, "LOCK"))
+	if err != nil {
+		return fmt.Errorf("data directory %s is locked by another process: %w", directory, err)
+	}
+	n.closers = append(n.closers, lock.Close)
+	return nil
+}
+
+func (n *Node) getClientConfig() config.Client {
+	clientConfig := n.config.GetClientConfig()
+	clientConfig.Dial, clientConfig.WallClock = n.environment.Network.Dial, n.environment.WallClock
+	return clientConfig
+}
+
+// connect builds what every role needs: the router, the RPC server and the agent.
+func (n *Node) connect() (err error) {
+	logger := n.environment.Logger
+	if n.tlsConfig, err = n.config.NewTLSConfig(); err != nil {
+		return err
+	}
+	if n.router, err = n.getClientConfig().NewRouter(logger); err != nil {
+		return err
+	}
+	n.onClose(n.router.Close)
+	n.server = rpc.NewServer(rpc.ServerOptions{
+		ClusterID: n.config.ClusterID, TLS: n.tlsConfig, GetSecrets: n.getSecrets, IsAdmin: n.isAdmin, Logger: logger, Registerer: n.registry,
+	})
+	n.onClose(n.server.Close)
+	n.agent, err = agent.Open(agent.Options{
+		FS: n.environment.FS, Directory: n.environment.FS.PathJoin(n.config.DataDirectory, "agent"),
+		ClusterID: n.config.ClusterID, Router: n.router, Server: n.server, Logger: logger,
+	})
+	return err
+}
+
+func (n *Node) getSecrets(ctx context.Context, keyID string) ([]string, error) {
+	if keyID == rpc.NodeKeyID {
+		return n.config.NodeSecrets, nil
+	}
+	return n.router.GetSecrets(ctx, keyID)
+}
+
+func (n *Node) isAdmin(keyID string) bool {
+	view := n.router.View()
+	return view != nil && view.Key(keyID).GetIsAdmin() && !view.Key(keyID).GetIsRevoked()
+}
+
+// serveRPC starts the native listener. The role must have registered its handlers.
+func (n *Node) serveRPC() error {
+	listener, err := n.environment.Network.Listen(cmp.Or(n.config.ListenAddress, n.config.Address))
+	if err != nil {
+		return err
+	}
+	// Closing the connections first keeps new requests from reaching a closed role.
+	n.onClose(n.server.Close)
+	n.runInBackground(func() error { return n.server.Serve(listener) })
+	return nil
+}

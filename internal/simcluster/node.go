@@ -1,0 +1,101 @@
+package simcluster
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/node"
+)
+
+// Node is a simulated machine with one server. Its host on the network has the
+// node's name. Calls that start or stop one node must not overlap.
+type Node struct {
+	// Config takes effect at the next Start.
+	Config config.Node
+
+	cluster     *Cluster
+	clockOffset atomic.Int64
+
+	mu         sync.Mutex
+	fileSystem *filesystem.Memory
+	running    *node.Node
+}
+
+// Start starts the server on its present file system, unless it is running.
+func (n *Node) Start() error {
+	if n.GetRunning() != nil {
+		return nil
+	}
+	running, err := node.Start(n.Config, node.Environment{
+		FS:        n.GetFileSystem(),
+		Network:   n.cluster.Network.Host(n.Config.Name),
+		WallClock: func() time.Time { return time.Now().Add(time.Duration(n.clockOffset.Load())) },
+		Logger:    n.cluster.newLogger(),
+	})
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.running = running
+	return err
+}
+
+// GetRunning returns the server, or nil if it is stopped. A server that has failed by itself is returned until Kill.
+func (n *Node) GetRunning() *node.Node {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.running
+}
+
+// GetFileSystem returns the present file system. Kill and PowerOff replace it with a copy.
+func (n *Node) GetFileSystem() *filesystem.Memory {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.fileSystem
+}
+
+// Kill acts like SIGKILL: connections are reset, and unsynced writes survive.
+func (n *Node) Kill() {
+	n.cluster.Network.Crash(n.Config.Name)
+	n.stop((*filesystem.Memory).Clone)
+}
+
+// PowerOff silences the machine and drops its unsynced writes.
+func (n *Node) PowerOff() { n.PowerOffWith((*filesystem.Memory).CrashClone) }
+
+// PowerOffWith silences the machine and replaces its file system with what survive returns.
+func (n *Node) PowerOffWith(survive func(*filesystem.Memory) *filesystem.Memory) {
+	n.cluster.Network.PowerOff(n.Config.Name)
+	n.stop(survive)
+}
+
+// ReplaceDisk kills the server and gives it another file system: an empty one, or an old Clone.
+func (n *Node) ReplaceDisk(fileSystem *filesystem.Memory) {
+	n.cluster.Network.Crash(n.Config.Name)
+	n.stop(func(*filesystem.Memory) *filesystem.Memory { return fileSystem })
+}
+
+// Shutdown stops the server gracefully.
+func (n *Node) Shutdown() (err error) {
+	if running := n.GetRunning(); running != nil {
+		err = running.Shutdown()
+	}
+	n.Kill()
+	return err
+}
+
+// SetClockOffset skews the machine's wall clock. Its monotonic clock is unaffected.
+func (n *Node) SetClockOffset(offset time.Duration) { n.clockOffset.Store(int64(offset)) }
+
+// stop requires that the host is already cut off, so that nothing which the
+// server does after the copy of its file system is visible to anyone.
+func (n *Node) stop(survive func(*filesystem.Memory) *filesystem.Memory) {
+	n.mu.Lock()
+	running := n.running
+	n.running, n.fileSystem = nil, survive(n.fileSystem)
+	n.mu.Unlock()
+	if running != nil {
+		_ = running.Close() // Injected faults make Close fail, and its effects are discarded.
+	}
+}
