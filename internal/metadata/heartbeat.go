@@ -20,6 +20,7 @@ func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 		if status.GroupID != protocol.ControlGroupID {
 			stats := s.getShard(status.GroupID).GetStats()
 			report.ObjectCount, report.ObjectBytes, report.QueuedDeleteCount = stats.ObjectCount, stats.ObjectBytes, countQueuedDeletes(stats)
+			report.Repair = s.repair.GetReport(status.GroupID)
 		}
 		request.Groups = append(request.Groups, report)
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/membership"
 	"github.com/curlew-genomics/cpstore/internal/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/repair"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -70,6 +71,7 @@ type Server struct {
 	host    *multiraft.Host
 	shards  []*shardState
 	metrics metrics
+	repair  *repair.Service
 
 	isServing     atomic.Bool
 	isHandingOver atomic.Bool
@@ -149,6 +151,11 @@ func (s *Server) run() error {
 		WallClock: s.options.WallClock, Logger: s.options.Logger, Registerer: s.options.Registerer,
 	})
 	defer controlService.Close()
+	s.repair = repair.Start(repair.Options{
+		Host: host, Router: s.options.Router, Server: s.options.Server, GetShard: s.getShard,
+		WallClock: s.options.WallClock, Logger: s.options.Logger, Registerer: s.options.Registerer,
+	})
+	defer s.repair.Close()
 
 	// More workers than processors, so that reads that wait for the disk leave others running.
 	lookupWorkerCount := min(4*runtime.GOMAXPROCS(0), maxLookupWorkers)
