@@ -301,3 +301,19 @@ func TestRecentIDsNeverDenyAnAddedID(t *testing.T) {
 	r.nowUnixMs += 10_000
 	require.False(t, r.shard.recentWrites.mayHaveRow(r.newUUID()))
 }
+
+func TestCondemnationDeletesEveryRepairedCopy(t *testing.T) {
+	for _, isRepairedAsGarbage := range []bool{false, true} {
+		r := newReplica(t)
+		stripe, _ := r.putObject("key")
+		commands := []*protocol.Command{r.newReplace(stripe, 4), r.newDelete("key")}
+		moved := relocateFragments(stripe, commands[0].GetReplaceFragments())
+		if isRepairedAsGarbage {
+			slices.Reverse(commands)
+		}
+		for _, command := range commands {
+			r.requireSuccess(command)
+		}
+		require.ElementsMatch(t, append(listCopies(stripe), listCopies(moved)[0]), r.requireNoLeak())
+	}
+}

@@ -1,0 +1,45 @@
+# Finding and ordering repairs
+
+## Problem
+
+A shard of the fleet has about 40 million stripes, and one lost server of 240 touches 11/240 of them: 1.8 million.
+The most endangered must come first, in bounded memory, without slowing commits. The options below were compared by
+these counts, not built.
+
+| Option | Cost |
+|---|---|
+| An index by disk | k+m more writes and deletes on every commit, to speed up a rare event |
+| A bounded priority queue, refilled by scans | With 16,000 entries, 110 scans of the shard |
+| A census, then one scan per number of spare fragments | At most m+2 scans, and no queue |
+
+## Decision
+
+The third. Backpressure from the rebuild slots paces each scan. A newly lost or draining disk restarts the round, so
+stripes that have just become more endangered do not wait for the rest. The order holds within a shard; the shards of
+a server share the slots first come, first served.
+
+Missing fragments follow the same idea. The leader remembers *disks* that lack something, not fragments, and a round
+asks those disks again. An audit or a report that finds up to eight damaged stripes repairs them without a round.
+
+- **A finding is compared with the shard afterwards.** A fragment may be rightly deleted between the scan and the
+  check. Without this, `fsck` under load reports degraded stripes that do not exist.
+- **A scan is followed by a confirmation of leadership.** A removed replica's key range is empty, which would look
+  like a drained disk.
+- **Targets are picked one fragment at a time.** Picking all at once fails as a whole when only one server is free, or
+  when one fragment can go only to the replacement disk on its own machine.
+- **A lost disk is not fenced**, since it may return. A late commit can still name it, so rounds repeat every
+  `repair_delay` while any disk is unhealthy, but at most for 1% of a processor per shard.
+
+## Rebalancing
+
+The map's sizes are approximate and late, so moving data until they are level would overshoot. They only start a
+rebalance, when a disk is 15% from the mean utilization. Each shard then levels its own exact bytes per disk, and
+moves a fragment only if that brings both disks closer to their shares. Keys are hashed, so level shards make a level
+cluster.
+
+## Rates
+
+Per metadata server, chosen and not tuned: 5,000 fragments a second for the continuous audit, 50,000 after an election
+or a disk's restart, and together with the other metadata servers eight rebuilds in flight per storage server. For
+10 billion objects of 11 fragments on 12 metadata servers, that is a continuous cycle of 21 days, and two days for the
+audit after every leader has changed. Audit progress is not replicated, so a new leader starts again.
