@@ -137,7 +137,7 @@ func (s *Server) proposeFenced(call *rpc.Call, request *protocol.ProposeRequest,
 			return
 		}
 		s.proposeCommand(request.ShardId, request.Command, func(result *protocol.CommandResult, err error) {
-			if code := protocol.GetCode(err); code == protocol.Code_ATTEMPT_EXPIRED || code == protocol.Code_WRITE_ABORTED {
+			if protocol.GetCode(err) == protocol.Code_ATTEMPT_EXPIRED || result.GetOutcome().GetKind() == protocol.OutcomeKind_OUTCOME_KIND_ABORTED {
 				err = violation
 			}
 			sendReply(call, result, err)

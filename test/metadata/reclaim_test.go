@@ -1,0 +1,73 @@
+package metadata_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
+)
+
+const (
+	deletedMetric = "cpstore_metadata_deleted_fragments_total"
+	queuedMetric  = "cpstore_metadata_queued_deletes"
+	readLease     = 5 * time.Minute
+	// fragmentsPerRound is what one overwrite by putObjects condemns: 32 objects, coded 1+2.
+	fragmentsPerRound = 32 * 3
+)
+
+func (f *fixture) sumMetric(name string) (sum int) {
+	for _, node := range f.listMetadataNodes() {
+		if node.GetRunning() != nil {
+			sum += int(f.readMetric(node, name))
+		}
+	}
+	return sum
+}
+
+func TestDeadStorageServerDelaysNoOtherDelete(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		f.putObjects()
+		dead := f.ListNodes(config.RoleStorage)[0]
+		dead.PowerOff()
+		time.Sleep(readLease)
+		require.Zero(t, f.sumMetric(deletedMetric)+f.sumMetric(queuedMetric), "the read lease has not passed")
+
+		time.Sleep(30 * time.Second)
+		queuedCount := f.sumMetric(queuedMetric)
+		require.Positive(t, queuedCount)
+		require.LessOrEqual(t, queuedCount, fragmentsPerRound/3)
+		require.Equal(t, fragmentsPerRound-queuedCount, f.sumMetric(deletedMetric))
+
+		// The queue is replicated, so the next leader finishes it.
+		f.GetLeader(0).PowerOff()
+		f.startNodes(dead)
+		f.WaitUntil(20*time.Second, func() error {
+			if queuedCount, ledCount := f.sumMetric(queuedMetric), f.sumMetric("cpstore_metadata_led_shards"); queuedCount > 0 || ledCount < 4 {
+				return fmt.Errorf("%d deletes are queued in %d led shards", queuedCount, ledCount)
+			}
+			return nil
+		})
+		f.requireContents()
+	})
+}
+
+func TestOutageAndClockJumpsExpireNoLease(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		f.putObjects()
+		for index, node := range f.listMetadataNodes() {
+			node.SetClockOffset(time.Duration(index-1) * 30 * time.Minute)
+			f.Network.Isolate(node.Config.Name)
+		}
+		time.Sleep(2 * time.Minute)
+		f.Network.Heal()
+		time.Sleep(readLease - 5*time.Second)
+		require.Zero(t, f.sumMetric(deletedMetric))
+		time.Sleep(time.Minute)
+		require.Equal(t, fragmentsPerRound, f.sumMetric(deletedMetric))
+	})
+}
