@@ -254,6 +254,7 @@ func (l *eventLoop) startNode(g *group, state appliedState) (err error) {
 func (l *eventLoop) stopNode(g *group) {
 	g.node, g.leadership, g.leaderID = nil, nil, raft.None
 	l.publishView(g)
+	l.finishReadIndex(g, nil)
 	l.rejectQueuedProposals(g, raft.None)
 	l.abandonProposals(g, len(g.proposals), "the replica stopped")
 }
