@@ -19,10 +19,9 @@ import (
 )
 
 var (
-	commitRate   = flag.Int("commit-rate", 80_000, "commits per second in BenchmarkOpenLoop")
-	readRate     = flag.Int("read-rate", 300_000, "reads per second in BenchmarkOpenLoop")
-	useReadIndex = flag.Bool("read-index", false, "confirm reads with ReadIndex")
-	groupCount   = flag.Uint("groups", 256, "Raft groups in the benchmarks")
+	commitRate = flag.Int("commit-rate", 80_000, "commits per second in BenchmarkOpenLoop")
+	readRate   = flag.Int("read-rate", 300_000, "reads per second in BenchmarkOpenLoop")
+	groupCount = flag.Uint("groups", 256, "Raft groups in the benchmarks")
 )
 
 const benchmarkEntryBytes = 256
@@ -43,7 +42,7 @@ func startBenchmarkCluster(b *testing.B) (leaders []*Host) {
 	var hosts []*Host
 	for nodeID := uint32(1); nodeID <= 3; nodeID++ {
 		pool := rpc.NewPool(rpc.PoolOptions{Credential: rpc.Credential{KeyID: rpc.NodeKeyID, Secret: "secret"}})
-		host, err := Open(Options{FS: vfs.Default, Directory: b.TempDir(), Transport: tcpTransport{pool: pool, addresses: &addresses}, NewStateMachine: newSequenceMachine, UseReadIndex: *useReadIndex})
+		host, err := Open(Options{FS: vfs.Default, Directory: b.TempDir(), Transport: tcpTransport{pool: pool, addresses: &addresses}, NewStateMachine: newSequenceMachine})
 		require.NoError(b, err)
 		server := rpc.NewServer(rpc.ServerOptions{GetSecrets: func(context.Context, string) ([]string, error) { return []string{"secret"}, nil }})
 		rpc.HandleAsync(server, protocol.Method_RAFT_MESSAGES, rpc.AccessNode, func(call *rpc.Call, _ *protocol.Empty) {

@@ -45,10 +45,6 @@ func (r *readTracker) startRound() {
 	if c.isAwaitingResponse || len(r.queuedGroups) == 0 {
 		return
 	}
-	if r.host.options.UseReadIndex && !r.isStopped {
-		notify(r.host.inbox.wake)
-		return
-	}
 	c.lastRoundID++
 	started := &round{id: c.lastRoundID, batches: make([]readBatch, len(r.queuedGroups)), pendingCount: len(r.queuedGroups)}
 	tick := r.host.tickCount.Load()

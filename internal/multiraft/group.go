@@ -32,8 +32,8 @@ type group struct {
 	appliedIndex atomic.Uint64
 	// announcedTerm is the last term for which OnLeaderChange(true) has returned.
 	announcedTerm atomic.Uint64
-	applying      sync.WaitGroup // counts unfinished applyTasks
-	reads         groupReads     // guarded by readTracker.mutex
+	applying     sync.WaitGroup // counts unfinished applyTasks
+	reads        groupReads     // guarded by readTracker.mutex
 
 	// The event loop owns the remaining fields.
 	log           *raftlog.Group
@@ -254,7 +254,6 @@ func (l *eventLoop) startNode(g *group, state appliedState) (err error) {
 func (l *eventLoop) stopNode(g *group) {
 	g.node, g.leadership, g.leaderID = nil, nil, raft.None
 	l.publishView(g)
-	l.finishReadIndex(g, nil)
 	l.rejectQueuedProposals(g, raft.None)
 	l.abandonProposals(g, len(g.proposals), "the replica stopped")
 }

@@ -70,14 +70,7 @@ func (l *eventLoop) runUntilStopped() (err error) {
 		if isTick {
 			l.tick()
 		}
-		if l.host.options.UseReadIndex {
-			l.issueReadIndexes()
-		}
 		l.processDirtyGroups()
-		if l.host.options.UseReadIndex {
-			l.host.reads.mutex.Lock()
-			l.host.reads.unlockAndDeliver(false)
-		}
 		l.startWrite()
 		l.sendQueuedBatches()
 		for _, worker := range l.appliers {
@@ -211,9 +204,6 @@ func (l *eventLoop) processReady(g *group, isProposing bool) {
 	}
 	for _, message := range ready.Messages {
 		l.routeMessage(g, message)
-	}
-	if l.host.options.UseReadIndex && (len(ready.ReadStates) > 0 || ready.SoftState != nil) {
-		l.finishReadIndex(g, ready.ReadStates)
 	}
 	if g.leadership != nil {
 		g.leadership.sendsEmptyAppends = false

@@ -83,9 +83,6 @@ type Options struct {
 	Logger         *slog.Logger
 	Registerer     prometheus.Registerer
 	Sizes          Sizes
-	// UseReadIndex confirms reads with Raft's ReadIndex, batched per group. It is off because
-	// it loads the event loop; turn it on only to compare the two. See journal/raft-reads.md.
-	UseReadIndex bool
 }
 
 func (o *Options) setDefaults() {

@@ -25,7 +25,6 @@ type groupReads struct {
 	queued []func(error)
 	// confirmed wait for the applier.
 	confirmed []*readBatch
-	readIndex readIndexState
 }
 
 // readBatch is the reads of one group in one round.
