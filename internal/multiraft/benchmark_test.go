@@ -61,7 +61,7 @@ func startBenchmarkCluster(b *testing.B) (leaders []*Host) {
 		})
 		var replicas []InitialReplica
 		for groupID := range uint32(*groupCount) {
-			replicas = append(replicas, InitialReplica{groupID, protocol.NewReplicaID(nodeID, 1), makeReplicaIDs(1, 1, 2, 3)})
+			replicas = append(replicas, InitialReplica{groupID, protocol.NewReplicaID(nodeID, 1), makeReplicaIDs(1, 2, 3)})
 		}
 		require.NoError(b, host.BootstrapGroups(replicas))
 		addresses[nodeID-1], hosts = listener.Addr().String(), append(hosts, host)

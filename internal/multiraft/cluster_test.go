@@ -139,9 +139,10 @@ func (t testTransport) SendSnapshotChunk(_ context.Context, nodeID uint32, chunk
 	return host.ReceiveSnapshotChunk(chunk)
 }
 
-func makeReplicaIDs(sequence uint32, nodeIDs ...uint32) (replicaIDs []uint64) {
+// makeReplicaIDs returns the first replica of each node.
+func makeReplicaIDs(nodeIDs ...uint32) (replicaIDs []uint64) {
 	for _, nodeID := range nodeIDs {
-		replicaIDs = append(replicaIDs, protocol.NewReplicaID(nodeID, sequence))
+		replicaIDs = append(replicaIDs, protocol.NewReplicaID(nodeID, 1))
 	}
 	return replicaIDs
 }
@@ -162,7 +163,7 @@ func startCluster(t *testing.T, nodeCount, voterCount int, groupCount uint32) *t
 		var replicas []InitialReplica
 		for groupID := range groupCount {
 			if int(nodeID) <= voterCount {
-				replicas = append(replicas, InitialReplica{groupID, protocol.NewReplicaID(nodeID, 1), makeReplicaIDs(1, nodeIDs[:voterCount]...)})
+				replicas = append(replicas, InitialReplica{groupID, protocol.NewReplicaID(nodeID, 1), makeReplicaIDs(nodeIDs[:voterCount]...)})
 			}
 		}
 		require.NoError(t, host.BootstrapGroups(replicas))

@@ -19,7 +19,7 @@ func isLogWrite(operation errorfs.Op) bool {
 }
 
 func (c *testCluster) delayLogWrites(nodeID uint32, delay time.Duration) {
-	c.nodes[nodeID-1].onOperation.Store(new(func(operation errorfs.Op) error {
+	c.nodes[nodeID-1].onOperation.Store(new(func(operation errorfs.Op) error { //nolint:unparam // The hook's type requires the result.
 		if isLogWrite(operation) {
 			time.Sleep(delay)
 		}
@@ -86,10 +86,10 @@ func TestSlowSyncCausesNoElectionAndBlocksNoRead(t *testing.T) {
 func TestElectionCompletesWithSlowSyncs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 3, 3, 16)
-		c.moveLeaders(1)
+		c.moveLeaders(3)
+		c.delayLogWrites(1, 400*time.Millisecond)
 		c.delayLogWrites(2, 400*time.Millisecond)
-		c.delayLogWrites(3, 400*time.Millisecond)
-		c.crash(1)
+		c.crash(3)
 		require.Less(t, c.waitForLeaders(), 10*time.Second)
 	})
 }

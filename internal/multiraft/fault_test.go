@@ -61,7 +61,7 @@ func runRandomFaults(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	voterCount := 3 + 2*int(seed%2)
 	c := startCluster(t, voterCount+1, voterCount, 3)
-	voters := makeReplicaIDs(1, 1, 2, 3, 4, 5)[:voterCount]
+	voters := makeReplicaIDs(1, 2, 3, 4, 5)[:voterCount]
 	stopClients := c.startClients(8)
 	defer stopClients()
 	for epoch := uint64(2); epoch < 14; epoch++ {

@@ -32,8 +32,8 @@ type group struct {
 	appliedIndex atomic.Uint64
 	// announcedTerm is the last term for which OnLeaderChange(true) has returned.
 	announcedTerm atomic.Uint64
-	applying     sync.WaitGroup // counts unfinished applyTasks
-	reads        groupReads     // guarded by readTracker.mutex
+	applying      sync.WaitGroup // counts unfinished applyTasks
+	reads         groupReads     // guarded by readTracker.mutex
 
 	// The event loop owns the remaining fields.
 	log           *raftlog.Group
@@ -134,7 +134,7 @@ func (h *Host) getElectedGroup(groupID uint32) (*group, error) {
 // publishView makes the loop's state of g visible to other goroutines.
 func (l *eventLoop) publishView(g *group) {
 	view := &groupView{term: g.log.HardState().Term, leaderID: g.leaderID, configuration: g.configuration}
-	if g.leadership != nil {
+	if g.leadership != nil && g.leadership.term == view.term {
 		view.isElected, view.isLeader, view.healthyVoterIDs = true, g.leadership.isEstablished, g.leadership.healthyVoterIDs
 	}
 	previous := g.view.Swap(view)
@@ -254,6 +254,6 @@ func (l *eventLoop) startNode(g *group, state appliedState) (err error) {
 func (l *eventLoop) stopNode(g *group) {
 	g.node, g.leadership, g.leaderID = nil, nil, raft.None
 	l.publishView(g)
-	l.rejectQueuedProposals(g, raft.None)
+	l.rejectQueuedProposals(g, newNotLeaderError(g.GroupID, raft.None))
 	l.abandonProposals(g, len(g.proposals), "the replica stopped")
 }

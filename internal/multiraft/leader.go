@@ -99,12 +99,15 @@ func (l *eventLoop) tickLeader(g *group, havePeersChanged bool) {
 	l.advanceMembership(g)
 }
 
+func (l *eventLoop) isReplicaResponsive(g *group, replicaID uint64) bool {
+	responseTick, hasResponded := g.leadership.responseTicks[replicaID]
+	return hasResponded && l.tickCount-responseTick <= responseTimeoutTicks && l.isReplicaLive(g, replicaID)
+}
+
 // listHealthyReplicas returns the leader and the replicas that respond and have caught up.
 func (l *eventLoop) listHealthyReplicas(g *group) (replicaIDs []uint64) {
 	g.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		responseTick, hasResponded := g.leadership.responseTicks[replicaID]
-		isResponsive := hasResponded && l.tickCount-responseTick <= responseTimeoutTicks && l.isReplicaLive(g, replicaID)
-		if replicaID == g.ReplicaID || isResponsive && progress.Match >= g.leadership.caughtUpIndex {
+		if replicaID == g.ReplicaID || l.isReplicaResponsive(g, replicaID) && progress.Match >= g.leadership.caughtUpIndex {
 			replicaIDs = append(replicaIDs, replicaID)
 		}
 	})

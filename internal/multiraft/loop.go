@@ -109,7 +109,7 @@ func (l *eventLoop) failRequests() {
 		l.host.completeProposal(p, nil, errStopped)
 	}
 	for _, g := range l.dirtyGroups {
-		l.rejectQueuedProposals(g, raft.None)
+		l.rejectQueuedProposals(g, newNotLeaderError(g.GroupID, raft.None))
 	}
 	for _, g := range *l.host.groups.Load() {
 		l.stopNode(g)
@@ -170,12 +170,11 @@ func (l *eventLoop) processDirtyGroups() {
 	if l.host.nodeID.Load() == 0 {
 		return
 	}
-	// Processing a group can mark it dirty again.
-	for i := 0; i < len(l.dirtyGroups); i++ {
+	for i := 0; i < len(l.dirtyGroups); i++ { //nolint:intrange // Processing a group can append it again.
 		g := l.dirtyGroups[i]
 		g.isDirty = false
 		if g.node == nil {
-			l.rejectQueuedProposals(g, raft.None)
+			l.rejectQueuedProposals(g, newNotLeaderError(g.GroupID, raft.None))
 			continue
 		}
 		if isProposing := l.proposeQueued(g); isProposing || g.node.HasReady() {

@@ -17,7 +17,7 @@ func TestReplaceLeader(t *testing.T) {
 		c.moveLeaders(1)
 		c.commitEntries(12, 200<<10) // The snapshot has several chunks and tables.
 		c.joinGroups(protocol.NewReplicaID(4, 1))
-		c.setMembership(2, makeReplicaIDs(1, 2, 3, 4))
+		c.setMembership(2, makeReplicaIDs(2, 3, 4))
 		c.requireConvergence(2, 3, 4)
 
 		require.NoError(t, c.getHost(1).RemoveGroup(0))
@@ -30,7 +30,7 @@ func TestReplaceLeader(t *testing.T) {
 		require.False(t, isHosted)
 		require.Empty(t, readHistory(t, host, 0))
 		require.ErrorIs(t, host.JoinGroup(0, protocol.NewReplicaID(1, 1)), ErrReplicaRemoved)
-		require.ErrorIs(t, host.BootstrapGroup(0, protocol.NewReplicaID(1, 1), makeReplicaIDs(1, 1)), ErrReplicaRemoved)
+		require.ErrorIs(t, host.BootstrapGroup(0, protocol.NewReplicaID(1, 1), makeReplicaIDs(1)), ErrReplicaRemoved)
 		require.ErrorContains(t, host.JoinGroup(1, protocol.NewReplicaID(1, 2)), "this store has replica")
 		c.requireConvergence(3, 4)
 	})
@@ -49,7 +49,7 @@ func TestReplaceEmptiedReplicaOnSameNode(t *testing.T) {
 		require.False(t, status.IsInitialized, "messages for the old replica ID must not reach the new one")
 		require.Zero(t, status.Term)
 
-		c.setMembership(2, append(makeReplicaIDs(1, 1, 2), protocol.NewReplicaID(3, 2)))
+		c.setMembership(2, append(makeReplicaIDs(1, 2), protocol.NewReplicaID(3, 2)))
 		c.crash(1)
 		c.requireConvergence(2, 3)
 	})
@@ -61,17 +61,17 @@ func TestReplaceDeadVoterAndDeadLearner(t *testing.T) {
 		c.crash(3, 4)
 		c.waitForLeaders()
 		for groupID := range c.groupCount {
-			c.getHost(c.findLeader(groupID)).SetMembership(groupID, 2, makeReplicaIDs(1, 1, 2, 4))
+			c.getHost(c.findLeader(groupID)).SetMembership(groupID, 2, makeReplicaIDs(1, 2, 4))
 		}
 		time.Sleep(5 * time.Second)
 		status, _ := c.getHost(c.findLeader(0)).GetStatus(0)
-		require.Equal(t, makeReplicaIDs(1, 1, 2, 3, 4), status.ReplicaIDs)
-		require.Equal(t, makeReplicaIDs(1, 1, 2, 3), status.VoterIDs, "a learner that has not caught up must not be promoted")
-		require.Equal(t, makeReplicaIDs(1, 1, 2), status.HealthyVoterIDs)
+		require.Equal(t, makeReplicaIDs(1, 2, 3, 4), status.ReplicaIDs)
+		require.Equal(t, makeReplicaIDs(1, 2, 3), status.VoterIDs, "a learner that has not caught up must not be promoted")
+		require.Equal(t, makeReplicaIDs(1, 2), status.HealthyVoterIDs)
 		require.Zero(t, status.ConfigurationEpoch)
 
 		c.joinGroups(protocol.NewReplicaID(5, 1))
-		c.setMembership(3, makeReplicaIDs(1, 1, 2, 5))
+		c.setMembership(3, makeReplicaIDs(1, 2, 5))
 		c.requireConvergence(1, 2, 5)
 	})
 }
@@ -81,17 +81,17 @@ func TestOldEpochIsIgnoredAfterRestart(t *testing.T) {
 		c := startCluster(t, 3, 1, 1)
 		c.joinGroups(protocol.NewReplicaID(2, 1))
 		c.joinGroups(protocol.NewReplicaID(3, 1))
-		c.setMembership(5, makeReplicaIDs(1, 1, 2, 3))
+		c.setMembership(5, makeReplicaIDs(1, 2, 3))
 		c.crash(1, 2, 3)
 		for _, node := range c.nodes {
-			c.restart(node.id).SetMembership(0, 4, makeReplicaIDs(1, 1))
+			c.restart(node.id).SetMembership(0, 4, makeReplicaIDs(1))
 		}
 		time.Sleep(5 * time.Second)
 		status, _ := c.getHost(c.findLeader(0)).GetStatus(0)
-		require.Equal(t, makeReplicaIDs(1, 1, 2, 3), status.VoterIDs)
+		require.Equal(t, makeReplicaIDs(1, 2, 3), status.VoterIDs)
 		require.EqualValues(t, 5, status.ConfigurationEpoch)
 
-		c.setMembership(6, makeReplicaIDs(1, 2))
+		c.setMembership(6, makeReplicaIDs(2))
 		c.requireConvergence(2)
 	})
 }

@@ -58,7 +58,8 @@ type Sizes struct {
 	BlockCacheBytes int64 // default 1 GiB, allocated on demand
 	MemTableBytes   int64 // default 64 MiB
 	SegmentBytes    int64 // default 4 MiB
-	// MaxLogBytes bounds the log that is retained for lagging replicas; default 1 GiB.
+	// MaxLogBytes bounds the log that is retained for a replica that is down; default 1 GiB.
+	// One that is catching up gets four times as much.
 	MaxLogBytes int64
 }
 

@@ -11,6 +11,8 @@ import (
 var errTooManyProposals = protocol.Errorf(protocol.Code_OVERLOADED,
 	"this server has %d proposals or %d bytes of them pending", maxPendingProposalCount, maxPendingProposalBytes)
 
+var errLogBacklog = protocol.Errorf(protocol.Code_OVERLOADED, "more than %d bytes wait for this server's Raft log", maxUnsealedBytes)
+
 type proposal struct {
 	group       *group
 	data        []byte
@@ -75,6 +77,10 @@ func (l *eventLoop) proposeQueued(g *group) bool {
 	if len(g.queuedProposals) == 0 {
 		return false
 	}
+	if l.log.UnsealedBytes() > maxUnsealedBytes {
+		l.rejectQueuedProposals(g, errLogBacklog)
+		return false
+	}
 	storage, entries := make([]raftpb.Entry, len(g.queuedProposals)), make([]*raftpb.Entry, len(g.queuedProposals))
 	for i, p := range g.queuedProposals {
 		storage[i].Data, entries[i] = p.data, &storage[i]
@@ -86,7 +92,7 @@ func (l *eventLoop) proposeQueued(g *group) bool {
 	if status.LeadTransferee != 0 {
 		status.Lead = status.LeadTransferee
 	}
-	l.rejectQueuedProposals(g, status.Lead)
+	l.rejectQueuedProposals(g, newNotLeaderError(g.GroupID, status.Lead))
 	return false
 }
 
@@ -100,9 +106,9 @@ func (g *group) recordProposals(term uint64) {
 	g.queuedProposals = resetSlice(g.queuedProposals)
 }
 
-func (l *eventLoop) rejectQueuedProposals(g *group, leaderID uint64) {
+func (l *eventLoop) rejectQueuedProposals(g *group, err error) {
 	for _, p := range g.queuedProposals {
-		l.host.completeProposal(p, nil, newNotLeaderError(g.GroupID, leaderID))
+		l.host.completeProposal(p, nil, err)
 	}
 	g.queuedProposals = nil
 }

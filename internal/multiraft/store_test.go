@@ -88,7 +88,8 @@ func TestDiskErrorStopsHost(t *testing.T) {
 					}
 					return nil
 				}))
-				for c.propose(host, 0, 100<<10) == nil {
+				for err := error(nil); err == nil; {
+					err = c.propose(host, 0, 100<<10)
 				}
 				<-host.Done()
 				require.ErrorContains(t, host.Err(), errDisk.Error())

@@ -13,6 +13,9 @@ const (
 	flushDelay = 20 * time.Second
 	// segmentRetention is how long a full segment is kept for a lagging replica, which then needs a snapshot.
 	segmentRetention = 10 * time.Minute
+	// catchUpLogFactor multiplies MaxLogBytes for a replica that is catching up. Without
+	// it, a large snapshot could be out of date each time that it has been sent.
+	catchUpLogFactor = 4
 )
 
 type truncationState struct {
@@ -60,6 +63,23 @@ func (l *eventLoop) isNeededByReplicas(g *group, index uint64) bool {
 	return false
 }
 
+// isReplicaCatchingUp reports whether a responsive replica, after any snapshot that
+// it is being sent, will continue from the log at or before index.
+func (l *eventLoop) isReplicaCatchingUp(g *group, index uint64) (isCatchingUp bool) {
+	if g.leadership == nil {
+		return false
+	}
+	firstIndex, _ := g.log.FirstIndex()
+	g.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		nextIndex := progress.Next
+		if progress.State == tracker.StateReplicate {
+			nextIndex = progress.Match + 1
+		}
+		isCatchingUp = isCatchingUp || firstIndex <= nextIndex && nextIndex <= index && l.isReplicaResponsive(g, replicaID)
+	})
+	return isCatchingUp
+}
+
 // truncateLog drops the oldest segments whose entries are all flushed, and forces a flush when one is due.
 func (l *eventLoop) truncateLog() {
 	for l.dropOldestSegment() {
@@ -76,7 +96,8 @@ func (l *eventLoop) dropOldestSegment() bool {
 		return false
 	}
 	sizes := l.host.options.Sizes
-	isExpired := age > segmentRetention || l.log.LiveBytes() > sizes.MaxLogBytes
+	liveBytes := l.log.LiveBytes()
+	isExpired := age > segmentRetention || liveBytes > sizes.MaxLogBytes
 	canDrop, needsFlush := true, false
 	for _, g := range *l.host.groups.Load() {
 		index := g.log.GetLastIndexInOldestSegment()
@@ -92,7 +113,7 @@ func (l *eventLoop) dropOldestSegment() bool {
 		}
 		if index > g.flushedIndex {
 			canDrop, needsFlush = false, needsFlush || g.appliedIndex.Load() >= index
-		} else if !isExpired && l.isNeededByReplicas(g, index) {
+		} else if !isExpired && l.isNeededByReplicas(g, index) || liveBytes <= catchUpLogFactor*sizes.MaxLogBytes && l.isReplicaCatchingUp(g, index) {
 			canDrop = false
 		}
 	}
@@ -113,7 +134,10 @@ func (l *eventLoop) startFlush() {
 	h := l.host
 	appliedIndexes := map[*group]uint64{}
 	for _, g := range *h.groups.Load() {
-		appliedIndexes[g] = g.appliedIndex.Load()
+		// Raft may still read the entries of a task that the loop has not collected.
+		if appliedIndexes[g] = g.dispatchedIndex; len(g.applyTasks) > 0 {
+			appliedIndexes[g] = g.applyTasks[0].entries[0].GetIndex() - 1
+		}
 	}
 	h.tasks.Go(func() {
 		if err := h.flushDatabase(); err != nil {

@@ -59,7 +59,7 @@ func FuzzDecodeMessages(f *testing.F) {
 
 // FuzzSnapshotChunk checks that no chunk stops the host or writes outside its group.
 func FuzzSnapshotChunk(f *testing.F) {
-	state := appliedState{5, 2, newConfiguration(&raftpb.ConfState{Voters: makeReplicaIDs(1, 1, 2)}, 0, 0)}
+	state := appliedState{5, 2, newConfiguration(&raftpb.ConfState{Voters: makeReplicaIDs(1, 2)}, 0, 0)}
 	rows := codec.AppendBytes(codec.AppendBytes(nil, makeGroupKey(1, keyTagAppliedState)), state.appendTo(nil))
 	f.Add(codec.AppendBytes(codec.AppendBytes(rows, makeRowKey(KeyPrefix(2), 1)), []byte("outside")))
 	f.Add(rows)

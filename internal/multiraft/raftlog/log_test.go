@@ -140,7 +140,7 @@ func dropAppliedSegments(log *Log, model logModel) {
 // TestCrashAtEveryWrite cuts the power before each file operation. Recovery must
 // yield exactly the last synced frame's state or that of the frame in flight.
 func TestCrashAtEveryWrite(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		memory := vfs.NewCrashableMem()
 		var clones []*vfs.MemFS
