@@ -1,10 +1,22 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-.PHONY: build test test-race lint generate
+.PHONY: demo dist build test test-race lint generate
 
 build:
 	CGO_ENABLED=0 go build -o bin/cpstore ./cmd/cpstore
+
+demo: build
+	scripts/demo.sh bin/cpstore
+
+dist:
+	for architecture in amd64 arm64; do \
+		directory=cpstore-linux-$$architecture; \
+		rm -rf dist/$$directory && \
+		CGO_ENABLED=0 GOOS=linux GOARCH=$$architecture go build -trimpath -ldflags=-s -o dist/$$directory/cpstore ./cmd/cpstore && \
+		cp -r README.md LICENSE deploy docs dist/$$directory && \
+		tar -C dist -czf dist/$$directory.tar.gz $$directory || exit 1; \
+	done
 
 test:
 	go test -timeout 45m ./...

@@ -1,0 +1,99 @@
+// Package process tests the cpstore binary on clusters of real processes.
+package process
+
+import (
+	"encoding/json"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/devcluster"
+	"github.com/curlew-genomics/cpstore/test/testcluster"
+)
+
+// waitTimeout bounds every wait; it is not a speed requirement.
+const waitTimeout = 3 * time.Minute
+
+func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
+
+// startCluster starts a cluster that has the bucket "runs".
+func startCluster(t *testing.T, configure func(*devcluster.Options)) *testcluster.Cluster {
+	if testing.Short() {
+		t.Skip("starts real processes")
+	}
+	cluster := testcluster.Start(t, configure)
+	cluster.RunSuccessfully("bucket", "create", "runs")
+	return cluster
+}
+
+func newRandomReader(seed byte, size int64) io.Reader {
+	return io.LimitReader(rand.NewChaCha8([32]byte{seed}), size)
+}
+
+func writeRandomFile(t *testing.T, path string, seed byte, size int64) []byte {
+	content, err := io.ReadAll(newRandomReader(seed, size))
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+	require.NoError(t, os.WriteFile(path, content, 0o644))
+	return content
+}
+
+// decodeLastLine decodes the last JSON line of a command's output.
+func decodeLastLine[Value any](t require.TestingT, output string) Value {
+	lines := strings.Split(strings.TrimSpace(output), "\n")
+	var value Value
+	require.NoError(t, json.Unmarshal([]byte(lines[len(lines)-1]), &value), output)
+	return value
+}
+
+type objectLine struct {
+	Key     string
+	Version uint64
+	Size    int64
+	WriteID string `json:"write_id"`
+	Outcome string
+}
+
+func getStatus(t require.TestingT, cluster *testcluster.Cluster) admin.Status {
+	return decodeLastLine[admin.Status](t, cluster.RunSuccessfully("status", "--json"))
+}
+
+func waitUntil(t *testing.T, check func(*assert.CollectT)) {
+	t.Helper()
+	require.EventuallyWithT(t, check, waitTimeout, 200*time.Millisecond)
+}
+
+func findNode(t *testing.T, cluster *testcluster.Cluster, name string) *devcluster.Node {
+	for _, node := range cluster.Nodes {
+		if node.Name == name {
+			return node
+		}
+	}
+	require.FailNow(t, "unknown node", name)
+	return nil
+}
+
+// measureStorageBytes returns what du would report for the storage servers.
+func measureStorageBytes(cluster *testcluster.Cluster) (total int64) {
+	for _, node := range cluster.ListNodes("storage") {
+		// Files vanish while the servers run, so errors are expected.
+		_ = filepath.WalkDir(node.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
+			var status syscall.Stat_t
+			if syscall.Lstat(path, &status) == nil {
+				total += status.Blocks * 512
+			}
+			return nil
+		})
+	}
+	return total
+}
