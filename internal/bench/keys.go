@@ -46,8 +46,7 @@ func pickLogUniform(minimum, maximum int64) int64 {
 func (g *generator) load(keys *keySet) error {
 	g.announcePhase(fmt.Sprintf("writing %d keys", keys.count))
 	return g.forEachOwnKey(keys.count, keys.maxSize, func(w *worker, index int) error {
-		_, err := w.put(keys.getKey(index), keys.pickSize(), client.Condition{})
-		return err
+		return w.put(keys.getKey(index), keys.pickSize(), client.Condition{})
 	})
 }
 

@@ -53,7 +53,7 @@ func (w *worker) record(kind operationKind, byteCount int64, err error) {
 }
 
 // put writes a new value and adds it to the history.
-func (w *worker) put(key string, size int64, condition client.Condition) (value, error) {
+func (w *worker) put(key string, size int64, condition client.Condition) error {
 	content, target := newValue(key, size), w.pickStore()
 	options := client.PutOptions{Condition: condition, Identity: client.Identity{WriteID: client.NewWriteID()}}
 	start := w.getTime()
@@ -62,7 +62,7 @@ func (w *worker) put(key string, size int64, condition client.Condition) (value,
 	if _, isNative := target.(nativeStore); isNative && (errors.Is(err, client.ErrOutcomeUnknown) || w.getTime()-start > int64(slowWriteThreshold)) {
 		w.slowWrites = append(w.slowWrites, slowWrite{key: key, id: options.WriteID, version: written.IfVersion, err: err})
 	}
-	return content, err
+	return err
 }
 
 // addWrite leaves a refused write out of the history, which makes any read of its value a violation.

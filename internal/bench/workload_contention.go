@@ -47,7 +47,7 @@ func (w *worker) swap(key string, size int64) {
 	if err != nil {
 		return
 	}
-	_, err = w.put(key, size, condition)
+	err = w.put(key, size, condition)
 	if errors.Is(err, client.ErrPreconditionFailed) {
 		w.record(kindLostPut, size, nil)
 		return

@@ -25,7 +25,7 @@ func runLarge(g *generator) error {
 			return false
 		}
 		key := newUniqueKey("large/")
-		_, err := w.put(key, size, client.Condition{})
+		err := w.put(key, size, client.Condition{})
 		w.record(kindPut, size, err)
 		if err == nil {
 			mu.Lock()
@@ -64,8 +64,7 @@ func (g *generator) runStream(size int64) error {
 	}
 	return errors.Join(
 		measureOnce(kindLargePut, func(w *worker) error {
-			_, err := w.put(key, size, client.Condition{})
-			return err
+			return w.put(key, size, client.Condition{})
 		}),
 		measureOnce(kindLargeGet, func(w *worker) error {
 			_, _, err := w.get(key)

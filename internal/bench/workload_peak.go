@@ -118,7 +118,7 @@ func (t *traffic) put(w *worker, class sizeClass) {
 		late := w.newWorker()
 		t.lateCommits.Go(func() { late.commitLate(size) })
 	default:
-		_, err := w.put(key, size, client.Condition{})
+		err := w.put(key, size, client.Condition{})
 		w.record(class.putKind, size, err)
 		if isNew && err == nil {
 			t.addCreatedKey(w, key)
@@ -179,7 +179,7 @@ func (*traffic) list(w *worker, class sizeClass) {
 
 func (*traffic) putAndDelete(w *worker, class sizeClass) {
 	key, size := newUniqueKey("deleted/"), class.pickSize()
-	_, err := w.put(key, size, client.Condition{})
+	err := w.put(key, size, client.Condition{})
 	w.record(class.putKind, size, err)
 	err = w.pickStore().remove(w.ctx, key)
 	w.record(kindDelete, 0, err)

@@ -58,7 +58,7 @@ func runPublish(g *generator) error {
 // latency counts from the start of the manifest's put, so it includes the commit.
 func (w *worker) publishRun(run *pendingRun) bool {
 	put := func(key string, size int64) bool {
-		_, err := w.put(key, size, client.Condition{IfAbsent: true})
+		err := w.put(key, size, client.Condition{IfAbsent: true})
 		w.record(kindPut, size, err)
 		return err == nil
 	}

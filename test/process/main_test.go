@@ -73,16 +73,6 @@ func waitUntil(t *testing.T, check func(*assert.CollectT)) {
 	require.EventuallyWithT(t, check, waitTimeout, 200*time.Millisecond)
 }
 
-func findNode(t *testing.T, cluster *testcluster.Cluster, name string) *devcluster.Node {
-	for _, node := range cluster.Nodes {
-		if node.Name == name {
-			return node
-		}
-	}
-	require.FailNow(t, "unknown node", name)
-	return nil
-}
-
 // measureStorageBytes returns what du would report for the storage servers.
 func measureStorageBytes(cluster *testcluster.Cluster) (total int64) {
 	for _, node := range cluster.ListNodes("storage") {
