@@ -130,7 +130,10 @@ func (l *leader) moveFragments(plan *protocol.ReplaceFragments, purpose string) 
 		return err
 	}
 	originalID := protocol.AttemptID(stripe.AttemptId)
-	attemptID := protocol.NewAttemptID(originalID.BucketID(), originalID.KeyHash(), l.options.WallClock())
+	// A wall clock that is behind must not issue an attempt below the horizon.
+	earliestUnixMs := l.machine.GetStats().HorizonUnixMs + int64(l.topology.Load().view.Settings().WriteIdRetentionMs)
+	issuedAt := time.UnixMilli(max(l.options.WallClock().UnixMilli(), earliestUnixMs))
+	attemptID := protocol.NewAttemptID(originalID.BucketID(), originalID.KeyHash(), issuedAt)
 	plan.AttemptId = attemptID[:]
 	ctx, cancel := context.WithTimeout(l.ctx, rebuildTimeout)
 	defer cancel()

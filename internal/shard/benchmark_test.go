@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -89,4 +90,23 @@ func BenchmarkQueries(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkLargestObject commits 70,000 stripes in 10,000 parts, and looks up one byte.
+func BenchmarkLargestObject(b *testing.B) {
+	r := newBenchmarkReplica(b)
+	uploadID, parts := r.createUpload("key", true), make([]*protocol.Part, protocol.MaxPartCount)
+	for index := range parts {
+		parts[index], _ = r.uploadPart(uploadID, uint32(index+1), 7)
+	}
+	completion := r.newCompletion("key", uploadID, parts...)
+	start := time.Now()
+	r.requireOutcome(kindCommitted, completion)
+	commitTime := time.Since(start)
+	for b.Loop() {
+		request := &protocol.LookupRequest{BucketId: testBucketID, Key: "key", Offset: rand.N(completion.GetCommit().Object.Size), Length: 1}
+		_, err := r.shard.Lookup(r.db, request)
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(commitTime.Milliseconds()), "ms/commit")
 }

@@ -1,10 +1,13 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -230,4 +233,42 @@ func TestListPartsPagesFinishedParts(t *testing.T) {
 		require.Equal(t, expected, response.Parts[0].Number)
 		require.Equal(t, expected != 300, response.IsTruncated)
 	}
+}
+
+func TestLookupIsConsistentUnderConcurrentReclamation(t *testing.T) {
+	const stripeCount = 20
+	r := newReplica(t)
+	overwriteObject := func() {
+		uploadID := r.createUpload("key", false)
+		part, _ := r.uploadPart(uploadID, 1, stripeCount)
+		// One batch supersedes the previous version and removes its rows.
+		entries := [][]byte{r.encodeCommand(r.newCompletion("key", uploadID, part))}
+		for tickIndex := range uint64(pastLeaseMs / MaxTickElapsedMs) {
+			tick := r.newTick(MaxTickElapsedMs)
+			if tickIndex > 0 {
+				tick.GetTick().PreviousIndex = r.index + 1 + tickIndex
+			}
+			entries = append(entries, r.encodeCommand(tick))
+		}
+		r.applyEntries(entries...)
+	}
+	overwriteObject()
+	var isStopped atomic.Bool
+	var readers errgroup.Group
+	readers.Go(func() error {
+		for !isStopped.Load() {
+			response, err := r.shard.Lookup(r.db, &protocol.LookupRequest{BucketId: testBucketID, Key: "key", Length: wholeObject})
+			if len(response.GetStripes()) != stripeCount {
+				return fmt.Errorf("lookup returned %d stripes: %w", len(response.GetStripes()), err)
+			}
+		}
+		return nil
+	})
+	const overwriteCount = 100
+	for range overwriteCount {
+		overwriteObject()
+	}
+	isStopped.Store(true)
+	require.NoError(t, readers.Wait())
+	require.EqualValues(t, overwriteCount*stripeCount, r.shard.GetStats().DeleteQueues[1].FragmentCount)
 }
