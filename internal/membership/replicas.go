@@ -70,21 +70,22 @@ func (m *Member) updateRegistration(ctx context.Context) {
 
 // applyMap creates and removes replicas as view assigns them, and sets each group's desired voters.
 //
-// A map must not remove a replica that a newer map created. So the map is saved before it changes any
-// replica, and admitStore installs the saved one: no later view, in any process, is older.
+// A map must not remove a replica that a newer map created. So the map is saved first, and admitStore
+// installs the saved one: no later view, in any process, is older. The server then also knows its
+// newest buckets and keys after a power loss, without the control group.
 func (m *Member) applyMap(view *clustermap.View) error {
 	if err := m.checkStoreIsCurrent(view); err != nil {
 		return err
+	}
+	if m.record.Map.Epoch < view.Epoch() {
+		if err := m.saveRecord(m.record.Genesis, view.Delta(0)); err != nil {
+			return err
+		}
 	}
 	for _, group := range view.Groups() {
 		status, _ := m.host.GetStatus(group.Id)
 		replicaID := findReplica(group, m.self).GetId()
 		if replicaID != status.ReplicaID {
-			if m.record.Map.Epoch < view.Epoch() {
-				if err := m.saveRecord(m.record.Genesis, view.Delta(0)); err != nil {
-					return err
-				}
-			}
 			if err := m.replaceReplica(group.Id, replicaID); err != nil {
 				return fmt.Errorf("change the replica of group %d from %#x to %#x: %w", group.Id, status.ReplicaID, replicaID, err)
 			}

@@ -154,7 +154,7 @@ type MembershipRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	Genesis *ClusterMap            `protobuf:"bytes,2,opt,name=genesis,proto3" json:"genesis,omitempty"`
-	// The latest map by which replicas were created or removed. Unset until the store has a node ID.
+	// The latest map that the replicas follow. Unset until the store has a node ID.
 	Map           *ClusterMap `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

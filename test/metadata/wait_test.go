@@ -1,7 +1,6 @@
 package metadata_test
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -49,9 +48,7 @@ func TestWaitersWakeAtTheCommit(t *testing.T) {
 		f.putObjects()
 		f.requireWakeUp(absent, "manifest", time.Millisecond)
 		f.requireWakeUp(present, "latest", time.Millisecond)
-		for _, node := range f.listMetadataNodes() {
-			require.Zero(t, f.readMetric(node, waiterMetric))
-		}
+		require.Zero(t, f.sumMetric(waiterMetric))
 	})
 }
 
@@ -79,15 +76,14 @@ func TestWaitersFollowTheLeader(t *testing.T) {
 
 func TestWaiterIsFreedWithItsConnection(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		leader, router := f.GetLeader(f.computeShardID("manifest")), f.NewRouter("pipeline")
-		request := &protocol.LookupRequest{BucketId: f.bucketID, Key: "manifest", WaitMs: 50_000}
-		for range 5 {
-			go router.Pool().Call(context.Background(), leader.Config.Address, rpc.Request{Method: protocol.Method_LOOKUP, Message: request}) //nolint:errcheck // Close fails it.
-		}
-		time.Sleep(time.Second)
-		require.EqualValues(t, 5, f.readMetric(leader, waiterMetric))
+		router, results := f.NewRouter("pipeline"), make(chan error)
+		request := rpc.Request{Method: protocol.Method_LOOKUP, Message: &protocol.LookupRequest{BucketId: f.bucketID, Key: "manifest", WaitMs: 50_000}}
+		go func() { results <- router.CallGroup(t.Context(), f.computeShardID("manifest"), request) }()
+		time.Sleep(10 * time.Second)
+		require.Equal(t, 1, f.sumMetric(waiterMetric))
 		router.Close()
+		require.Error(t, <-results)
 		time.Sleep(100 * time.Millisecond)
-		require.Zero(t, f.readMetric(leader, waiterMetric))
+		require.Zero(t, f.sumMetric(waiterMetric))
 	})
 }

@@ -1,0 +1,214 @@
+// Package metadataload_test measures three metadata server processes with 256 shards, without storage traffic:
+//
+//	go test ./test/metadataload -bench . -benchtime 1x -timeout 30m -args -keys 10000000
+package metadataload_test
+
+import (
+	"bytes"
+	"cmp"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/devcluster"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/routing"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/test/testcluster"
+)
+
+const (
+	bucketName  = "runs"
+	shardCount  = 256
+	routerCount = 8
+	// inlineBytes makes a row about as large as that of a stripe.
+	inlineBytes = 100
+	filesPerRun = 100
+)
+
+var (
+	keyCount     = flag.Int("keys", 200_000, "number of keys to load")
+	loadDuration = flag.Duration("load-duration", 10*time.Second, "duration of each timed load")
+	basePort     = flag.Int("base-port", 0, "first of the cluster's 100 ports; 0 reserves free ones")
+)
+
+func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
+
+type load struct {
+	cluster  *testcluster.Cluster
+	store    *client.Client
+	routers  []*routing.Router
+	bucketID uint32
+}
+
+func formatKey(index int) string {
+	return fmt.Sprintf("run-%07d/file-%02d", index/filesPerRun, index%filesPerRun)
+}
+
+func (l *load) callShard(b *testing.B, index int, key string, newRequest func(shardID uint32) rpc.Request) error {
+	shardID := protocol.ComputeShardID(l.bucketID, key, shardCount)
+	return l.routers[index%routerCount].CallGroup(b.Context(), shardID, newRequest(shardID))
+}
+
+// commitKey stores the key as its own content, so that lookups can be checked.
+func (l *load) commitKey(b *testing.B, index int) error {
+	key, writeID, result := formatKey(index), protocol.NewUUIDv7(time.Now()), new(protocol.CommandResult)
+	commit := &protocol.Commit{Write: &protocol.Write{Id: writeID[:]}, Object: &protocol.Object{Size: inlineBytes}, InlineData: make([]byte, inlineBytes)}
+	for offset := copy(commit.InlineData, key); offset < inlineBytes; offset++ {
+		commit.InlineData[offset] = byte(rand.Uint32())
+	}
+	command := &protocol.Command{BucketId: l.bucketID, Key: key, Operation: &protocol.Command_Commit{Commit: commit}}
+	err := l.callShard(b, index, key, func(shardID uint32) rpc.Request {
+		return rpc.Request{Method: protocol.Method_PROPOSE, Message: &protocol.ProposeRequest{ShardId: shardID, Command: command}, Response: result}
+	})
+	if err == nil && result.Outcome.Kind != protocol.OutcomeKind_OUTCOME_KIND_COMMITTED {
+		return fmt.Errorf("commit of %s has outcome %s", key, result.Outcome.Kind)
+	}
+	return err
+}
+
+func (l *load) lookUpKey(b *testing.B, index int) error {
+	key, response := formatKey(index), new(protocol.LookupResponse)
+	err := l.callShard(b, index, key, func(uint32) rpc.Request {
+		return rpc.Request{Method: protocol.Method_LOOKUP, Message: &protocol.LookupRequest{BucketId: l.bucketID, Key: key, Length: 1}, Response: response}
+	})
+	if err == nil && !bytes.HasPrefix(response.InlineData, []byte(key)) {
+		return fmt.Errorf("lookup of %s returned %q", key, response.InlineData)
+	}
+	return err
+}
+
+// runClosedLoop calls operate with 0, 1, 2, ... on concurrency goroutines while shouldContinue holds, and returns the rate.
+func runClosedLoop(concurrency int, shouldContinue func(index int) bool, operate func(index int) error) (perSecond float64, err error) {
+	var workers errgroup.Group
+	var nextIndex atomic.Int64
+	startTime := time.Now()
+	for range concurrency {
+		workers.Go(func() (err error) {
+			for index := int(nextIndex.Add(1) - 1); err == nil && shouldContinue(index); index = int(nextIndex.Add(1) - 1) {
+				err = operate(index)
+			}
+			return err
+		})
+	}
+	err = workers.Wait()
+	return float64(int(nextIndex.Load())-concurrency) / time.Since(startTime).Seconds(), err
+}
+
+// measureServerCPU returns the CPU time that the metadata servers have used.
+func (l *load) measureServerCPU(b *testing.B) (total time.Duration) {
+	for _, node := range l.cluster.ListNodes(config.RoleMetadata) {
+		process, err := procfs.NewProc(node.PID)
+		require.NoError(b, err)
+		stat, err := process.Stat()
+		require.NoError(b, err)
+		total += time.Duration(stat.CPUTime() * float64(time.Second))
+	}
+	return total
+}
+
+// runTimedLoad runs commits and lookups of uniformly random keys side by side.
+func (l *load) runTimedLoad(b *testing.B, commitConcurrency, lookupConcurrency int) {
+	var loops errgroup.Group
+	var commitRate, lookupRate float64
+	deadline, startCPU := time.Now().Add(*loadDuration), l.measureServerCPU(b)
+	isBeforeDeadline := func(int) bool { return time.Now().Before(deadline) }
+	loops.Go(func() (err error) {
+		commitRate, err = runClosedLoop(commitConcurrency, isBeforeDeadline, func(int) error { return l.commitKey(b, rand.IntN(*keyCount)) })
+		return err
+	})
+	loops.Go(func() (err error) {
+		lookupRate, err = runClosedLoop(lookupConcurrency, isBeforeDeadline, func(int) error { return l.lookUpKey(b, rand.IntN(*keyCount)) })
+		return err
+	})
+	require.NoError(b, loops.Wait())
+	b.ReportMetric(commitRate, "commits/s")
+	b.ReportMetric(lookupRate, "lookups/s")
+	b.ReportMetric(float64((l.measureServerCPU(b)-startCPU).Microseconds())/loadDuration.Seconds()/(commitRate+lookupRate), "server-cpu-us/op")
+}
+
+func reportLatencies(b *testing.B, latencies []time.Duration) {
+	slices.Sort(latencies)
+	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
+}
+
+func (l *load) measureListing(b *testing.B, delimiter string, keysPerEntry int) {
+	var latencies []time.Duration
+	for range 200 {
+		firstIndex := rand.IntN(*keyCount/keysPerEntry-client.MaxPageSize-1) * keysPerEntry
+		startTime := time.Now()
+		page, err := l.store.ListPage(b.Context(), bucketName, client.ListOptions{Delimiter: delimiter, StartAfter: formatKey(firstIndex)})
+		latencies = append(latencies, time.Since(startTime))
+		require.NoError(b, err)
+		require.Len(b, page.Entries, client.MaxPageSize)
+		require.Contains(b, formatKey(firstIndex+client.MaxPageSize*keysPerEntry), page.Entries[client.MaxPageSize-1].Key)
+	}
+	reportLatencies(b, latencies)
+}
+
+// measureWakeUp times 3,000 waiters, each on its own key, from the start of the commit to the wake-up.
+func (l *load) measureWakeUp(b *testing.B) {
+	const waiterCount = 3000
+	var waiters errgroup.Group
+	commitTimes, wakeTimes := make([]time.Time, waiterCount), make([]time.Time, waiterCount)
+	for index := range waiterCount {
+		waiters.Go(func() error {
+			_, err := l.store.Wait(b.Context(), bucketName, formatKey(*keyCount+index), 0)
+			wakeTimes[index] = time.Now()
+			return err
+		})
+	}
+	time.Sleep(time.Second)
+	_, err := runClosedLoop(4, func(index int) bool { return index < waiterCount }, func(index int) error {
+		commitTimes[index] = time.Now()
+		return l.commitKey(b, *keyCount+index)
+	})
+	require.NoError(b, err)
+	require.NoError(b, waiters.Wait())
+	var latencies []time.Duration
+	for index, commitTime := range commitTimes {
+		latencies = append(latencies, wakeTimes[index].Sub(commitTime))
+	}
+	reportLatencies(b, latencies)
+}
+
+func BenchmarkMetadata(b *testing.B) {
+	startTime := time.Now()
+	l := &load{cluster: testcluster.Start(b, func(options *devcluster.Options) {
+		options.GatewayCount, options.StorageNodeCount, options.Settings.ShardCount = 0, 6, shardCount
+		options.BasePort = cmp.Or(*basePort, options.BasePort)
+	})}
+	fmt.Printf("the cluster was ready after %s\n", time.Since(startTime))
+	l.store = l.cluster.NewClient()
+	require.NoError(b, l.store.CreateBucket(b.Context(), bucketName, client.BucketOptions{}))
+	for range routerCount {
+		router, err := l.cluster.ClientConfig.NewRouter(nil)
+		require.NoError(b, err)
+		b.Cleanup(router.Close)
+		view, err := router.Refresh(b.Context())
+		require.NoError(b, err)
+		l.routers, l.bucketID = append(l.routers, router), view.BucketByName(bucketName).Id
+	}
+	rate, err := runClosedLoop(4096, func(index int) bool { return index < *keyCount }, func(index int) error { return l.commitKey(b, index) })
+	require.NoError(b, err)
+	fmt.Printf("loaded %d keys at %.0f commits/s\n", *keyCount, rate)
+
+	b.Run("lookups", func(b *testing.B) { l.runTimedLoad(b, 0, 2048) })
+	b.Run("commits", func(b *testing.B) { l.runTimedLoad(b, 2048, 0) })
+	b.Run("mixed", func(b *testing.B) { l.runTimedLoad(b, 2048, 2048) })
+	b.Run("list", func(b *testing.B) { l.measureListing(b, "", 1) })
+	b.Run("list-prefixes", func(b *testing.B) { l.measureListing(b, "/", filesPerRun) })
+	b.Run("wake-up", l.measureWakeUp)
+}
