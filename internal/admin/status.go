@@ -112,8 +112,10 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 		for _, replica := range view.Group(group.GroupId).GetReplicas() {
 			replicaCounts[replica.NodeID()]++
 		}
-		for _, diskID := range group.Report.GetRepair().GetDrainedDiskIds() {
-			drainedShardCounts[diskID]++
+		if group.GroupId != protocol.ControlGroupID {
+			for _, diskID := range group.Report.GetRepair().GetDrainedDiskIds() {
+				drainedShardCounts[diskID]++
+			}
 		}
 	}
 	diskReports := map[uint32]*protocol.DiskReport{}
