@@ -1,0 +1,78 @@
+package statuspage
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+func fetchPage(t *testing.T, page *httptest.Server, method, keyID, secret string) (statusCode int, body string) {
+	request, err := http.NewRequestWithContext(t.Context(), method, page.URL, nil)
+	require.NoError(t, err)
+	if keyID != "" {
+		request.SetBasicAuth(keyID, secret)
+	}
+	response, err := page.Client().Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.NotContains(t, string(content), testSecret)
+	return response.StatusCode, string(content)
+}
+
+func TestOnlyAdministratorsMayReadThePage(t *testing.T) {
+	page := startPage(t, newTestStatus(8, 3, 16), nil)
+	for _, test := range []struct {
+		method, keyID, secret string
+		expectedCode          int
+	}{
+		{http.MethodGet, "", "", http.StatusUnauthorized},
+		{http.MethodGet, "admin", "wrong", http.StatusUnauthorized},
+		{http.MethodGet, "unknown", "", http.StatusUnauthorized},
+		{http.MethodGet, "revoked", "", http.StatusUnauthorized},
+		{http.MethodGet, protocol.NodeKeyID, testSecret, http.StatusUnauthorized},
+		{http.MethodGet, "reader", testSecret, http.StatusForbidden},
+		{http.MethodPost, "admin", testSecret, http.StatusMethodNotAllowed},
+	} {
+		statusCode, body := fetchPage(t, page, test.method, test.keyID, test.secret)
+		require.Equal(t, test.expectedCode, statusCode, test)
+		require.NotContains(t, body, "storage-1")
+	}
+}
+
+func TestPageShowsTheClusterState(t *testing.T) {
+	statusCode, body := fetchPage(t, startPage(t, newTestStatus(8, 3, 16), nil), http.MethodGet, "admin", testSecret)
+	require.Equal(t, http.StatusOK, statusCode)
+	for _, expected := range []string{">9 of 11<", ">6,150<", ">15,000,000<", "6 of 16 shards done", "silent for at least 11m40s", "shard 1: no leader", "results: read write"} {
+		require.Contains(t, body, expected)
+	}
+	// html/template replaces a value that it cannot escape with ZgotmplZ.
+	for _, unexpected := range []string{markupKeyName, markupNodeName, "ZgotmplZ", "NaN", "revoked"} {
+		require.NotContains(t, body, unexpected)
+	}
+}
+
+func TestPageWithoutHistoryOrReports(t *testing.T) {
+	status := newTestStatus(8, 3, 16)
+	status.History, status.Map.Disks = nil, nil
+	for _, group := range status.Groups {
+		group.LeaderNodeId, group.Report = 0, nil
+	}
+	statusCode, body := fetchPage(t, startPage(t, status, nil), http.MethodGet, "admin", testSecret)
+	require.Equal(t, http.StatusOK, statusCode)
+	require.Contains(t, body, "no history yet")
+	require.NotContains(t, body, "NaN")
+}
+
+func TestControlFailureIsReported(t *testing.T) {
+	page := startPage(t, newTestStatus(8, 3, 16), protocol.Errorf(protocol.Code_INTERNAL, "injected failure"))
+	statusCode, body := fetchPage(t, page, http.MethodGet, "admin", testSecret)
+	require.Equal(t, http.StatusServiceUnavailable, statusCode)
+	require.Contains(t, body, "injected failure")
+}
