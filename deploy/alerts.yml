@@ -1,0 +1,83 @@
+# Prometheus alert rules for one cpstore cluster. Scrape /metrics on every metadata server:
+# only the control group's current leader exports the cpstore_cluster_* gauges.
+# Test with: promtool test rules deploy/alerts_test.yml
+groups:
+  - name: cpstore
+    rules:
+      - alert: CpstoreNoControlLeader
+        expr: absent(cpstore_cluster_map_epoch)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The control group has no leader, or no metadata server is scraped."
+          description: "Reads and writes continue, but failures are not detected and the other cluster alerts are silent. Restore a majority of the metadata servers."
+      - alert: CpstoreShardWithoutLeader
+        expr: max(cpstore_cluster_leaderless_shards) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have no leader."
+          description: "Their keys cannot be read or written. Restore a majority of their replicas."
+      - alert: CpstoreShardsUnderReplicated
+        expr: max(cpstore_cluster_under_replicated_shards) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards lack a caught-up replica."
+          description: "Restart the failed metadata server, or add one so that its replicas can be replaced."
+      - alert: CpstoreStripesUnreadable
+        expr: max(cpstore_cluster_unreadable_stripes) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} stripes have too few reachable fragments."
+          description: "Bring the failed storage servers back with their disks intact. cpstore fsck names affected objects."
+      - alert: CpstoreRepairStalled
+        expr: max(cpstore_cluster_degraded_stripes) > 0 and max(cpstore_cluster_degraded_stripes) >= max(cpstore_cluster_degraded_stripes offset 30m)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} stripes are degraded, and the number is not falling."
+          description: "Repair needs k+m machines with free space. Check capacity and repair_rate."
+      - alert: CpstoreNodesDown
+        expr: max(cpstore_cluster_down_nodes) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes send no heartbeats."
+          description: "cpstore status names them. Restart them, or drain those that will not return."
+      - alert: CpstoreDisksOffline
+        expr: max(cpstore_cluster_offline_disks) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} disks are offline."
+          description: "cpstore status names them. Replace or drain them."
+      - alert: CpstoreCapacityLow
+        expr: max(cpstore_cluster_free_bytes) / max(cpstore_cluster_capacity_bytes) < 0.15
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the capacity is free."
+          description: "Add disks or storage servers. Repair needs free space too."
+      - alert: CpstoreDiskNearlyFull
+        expr: max(cpstore_cluster_max_disk_used_ratio) > 0.95
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The fullest disk is {{ $value | humanizePercentage }} used."
+          description: "A full disk refuses new fragments. Add capacity, or free the space that other programs use on it."
+      - alert: CpstoreAbortedWriteNotReclaimed
+        expr: max(cpstore_cluster_oldest_unconfirmed_fragment_age_seconds) > 15 * 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The oldest unreclaimed aborted write is {{ $value | humanizeDuration }} old."
+          description: "Space is due back within 15 minutes at the default stage_timeout. Check that every shard has a leader that the storage servers can reach."
+      - alert: CpstoreDeletesStalled
+        expr: max(cpstore_cluster_queued_deletes) > 100000 and max(cpstore_cluster_queued_deletes) >= max(cpstore_cluster_queued_deletes offset 30m)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} fragment deletes are queued, and the number is not falling."
+          description: "Deletes wait for their disk. Restart its server, or drain the disk if it will not return."

@@ -1,0 +1,112 @@
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy cluster raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'cpstore_cluster_map_epoch{instance="metadata-1"}', values: 7x90}
+      - {series: 'cpstore_cluster_leaderless_shards{instance="metadata-1"}', values: 0x90}
+      - {series: 'cpstore_cluster_under_replicated_shards{instance="metadata-1"}', values: 0x90}
+      - {series: 'cpstore_cluster_unreadable_stripes{instance="metadata-1"}', values: 0x90}
+      - {series: 'cpstore_cluster_degraded_stripes{instance="metadata-1"}', values: 0x90}
+      - {series: 'cpstore_cluster_down_nodes{instance="metadata-1"}', values: 0x90}
+      - {series: 'cpstore_cluster_offline_disks{instance="metadata-1"}', values: 0x90}
+      - {series: 'cpstore_cluster_free_bytes{instance="metadata-1"}', values: 20x90}
+      - {series: 'cpstore_cluster_capacity_bytes{instance="metadata-1"}', values: 100x90}
+      - {series: 'cpstore_cluster_max_disk_used_ratio{instance="metadata-1"}', values: 0.9x90}
+      - {series: 'cpstore_cluster_oldest_unconfirmed_fragment_age_seconds{instance="metadata-1"}', values: 330x90}
+      - {series: 'cpstore_cluster_queued_deletes{instance="metadata-1"}', values: 5000x90}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples: []
+  - name: the control leader disappears
+    interval: 1m
+    input_series:
+      - {series: 'cpstore_cluster_map_epoch{instance="metadata-1"}', values: 7x10 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 13m
+        exp_samples:
+          - {labels: '{alertname="CpstoreNoControlLeader"}', value: 1}
+  - name: a lasting failure raises each alert after its delay
+    interval: 1m
+    input_series:
+      - {series: 'cpstore_cluster_map_epoch{instance="metadata-1"}', values: 7x90}
+      - {series: 'cpstore_cluster_leaderless_shards{instance="metadata-1"}', values: 2x90}
+      - {series: 'cpstore_cluster_under_replicated_shards{instance="metadata-1"}', values: 9x90}
+      - {series: 'cpstore_cluster_unreadable_stripes{instance="metadata-1"}', values: 1x90}
+      - {series: 'cpstore_cluster_degraded_stripes{instance="metadata-1"}', values: 500x90}
+      - {series: 'cpstore_cluster_down_nodes{instance="metadata-1"}', values: 3x90}
+      - {series: 'cpstore_cluster_offline_disks{instance="metadata-1"}', values: 1x90}
+      - {series: 'cpstore_cluster_free_bytes{instance="metadata-1"}', values: 10x90}
+      - {series: 'cpstore_cluster_capacity_bytes{instance="metadata-1"}', values: 100x90}
+      - {series: 'cpstore_cluster_max_disk_used_ratio{instance="metadata-1"}', values: 0.97x90}
+      - {series: 'cpstore_cluster_queued_deletes{instance="metadata-1"}', values: 200000+1000x90}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 0m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="CpstoreShardWithoutLeader"}', value: 1}
+          - {labels: '{alertname="CpstoreStripesUnreadable"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples:
+          - {labels: '{alertname="CpstoreShardWithoutLeader"}', value: 1}
+          - {labels: '{alertname="CpstoreStripesUnreadable"}', value: 1}
+          - {labels: '{alertname="CpstoreNodesDown"}', value: 1}
+          - {labels: '{alertname="CpstoreDisksOffline"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 60m
+        exp_samples:
+          - {labels: '{alertname="CpstoreShardWithoutLeader"}', value: 1}
+          - {labels: '{alertname="CpstoreStripesUnreadable"}', value: 1}
+          - {labels: '{alertname="CpstoreNodesDown"}', value: 1}
+          - {labels: '{alertname="CpstoreDisksOffline"}', value: 1}
+          - {labels: '{alertname="CpstoreShardsUnderReplicated"}', value: 1}
+          - {labels: '{alertname="CpstoreCapacityLow"}', value: 1}
+          - {labels: '{alertname="CpstoreDiskNearlyFull"}', value: 1}
+          - {labels: '{alertname="CpstoreRepairStalled"}', value: 1}
+          - {labels: '{alertname="CpstoreDeletesStalled"}', value: 1}
+  - name: a restart, and backlogs that shrink, raise nothing
+    interval: 1m
+    input_series:
+      - {series: 'cpstore_cluster_map_epoch{instance="metadata-1"}', values: 7x90}
+      - {series: 'cpstore_cluster_down_nodes{instance="metadata-1"}', values: 0x60 1 1 1 0x30}
+      - {series: 'cpstore_cluster_under_replicated_shards{instance="metadata-1"}', values: 0x60 33 33 33 0x30}
+      - {series: 'cpstore_cluster_degraded_stripes{instance="metadata-1"}', values: 9000-100x90}
+      - {series: 'cpstore_cluster_queued_deletes{instance="metadata-1"}', values: 900000-1000x90}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 63m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 89m
+        exp_samples: []
+  - name: an aborted write ages past 15 minutes across a change of leader
+    interval: 1m
+    input_series:
+      - {series: cpstore_cluster_map_epoch, values: 7x30}
+      - {series: 'cpstore_cluster_oldest_unconfirmed_fragment_age_seconds{instance="metadata-1"}', values: 0+60x16 stale}
+      - {series: 'cpstore_cluster_oldest_unconfirmed_fragment_age_seconds{instance="metadata-2"}', values: _x17 1020 1080 10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 19m
+        exp_samples: []
+    alert_rule_test:
+      - alertname: CpstoreAbortedWriteNotReclaimed
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "The oldest unreclaimed aborted write is 17m 0s old."
+              description: "Space is due back within 15 minutes at the default stage_timeout. Check that every shard has a leader that the storage servers can reach."
