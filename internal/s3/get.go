@@ -54,8 +54,14 @@ func (c *call) getObject() error {
 	if err := selectRange(reader, selected.offset, selected.length); err != nil {
 		return err
 	}
-	_, err = reader.WriteTo(&responseBody{call: c, status: selected.status})
-	return err
+	writeBody := func() error {
+		_, err := reader.WriteTo(&responseBody{call: c, status: selected.status})
+		return err
+	}
+	if selected.length <= maxCoalescedBytes {
+		return c.coalesceWrites(int(selected.length), writeBody)
+	}
+	return writeBody()
 }
 
 // selectRange makes reader deliver a non-empty range of its version.

@@ -7,8 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
-	"time"
 )
 
 // Server serves a gateway's handler within the limits of limits.go. It speaks
@@ -28,6 +26,7 @@ func NewServer(handler http.Handler, tlsConfig *tls.Config, logger *slog.Logger)
 		Handler:           handler,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       keepAliveTimeout,
+		ConnContext:       attachConnection,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}}
@@ -50,50 +49,3 @@ func (s *Server) Shutdown(ctx context.Context) error { return s.server.Shutdown(
 
 // Close closes every connection at once.
 func (s *Server) Close() error { return s.server.Close() }
-
-// limitedListener closes each connection that exceeds the capacity of slots.
-type limitedListener struct {
-	net.Listener
-	slots chan struct{}
-}
-
-func (l *limitedListener) Accept() (net.Conn, error) {
-	for {
-		accepted, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		select {
-		case l.slots <- struct{}{}:
-			return &connection{Conn: accepted, releaseSlot: sync.OnceFunc(func() { <-l.slots })}, nil
-		default:
-			_ = accepted.Close()
-		}
-	}
-}
-
-// connection applies writeBlockTimeout to every write.
-type connection struct {
-	net.Conn
-	releaseSlot func()
-}
-
-func (c *connection) Write(data []byte) (int, error) {
-	if err := c.SetWriteDeadline(time.Now().Add(writeBlockTimeout)); err != nil {
-		return 0, err
-	}
-	return c.Conn.Write(data)
-}
-
-// CloseWrite lets net/http deliver an error response before it drops an unread body.
-func (c *connection) CloseWrite() error {
-	if halfCloser, ok := c.Conn.(interface{ CloseWrite() error }); ok {
-		return halfCloser.CloseWrite()
-	}
-	return nil
-}
-
-func (c *connection) Close() error {
-	c.releaseSlot()
-	return c.Conn.Close()
-}
