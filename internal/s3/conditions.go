@@ -59,7 +59,8 @@ func evaluateReadConditions(header http.Header, prefix string, info *client.Obje
 	modifiedAt := info.ModifiedAt.Truncate(time.Second)
 	if etags, isSet := header[prefix+"If-Match"]; isSet {
 		if !containsETag(etags[0], info.ETag) {
-			return false, apierror.PreconditionFailed.Errorf("the object's ETag does not satisfy %sIf-Match", prefix)
+			// s3fs recognizes a changed file by the word "pre-conditions".
+			return false, apierror.PreconditionFailed.Errorf("the object's ETag does not satisfy the pre-conditions in %sIf-Match", prefix)
 		}
 	} else if date, isSet := parseDate(header[prefix+"If-Unmodified-Since"]); isSet && modifiedAt.After(date) {
 		return false, apierror.PreconditionFailed.Errorf("the object was modified after %sIf-Unmodified-Since", prefix)

@@ -72,7 +72,7 @@ func (b *content) Read(destination []byte) (int, error) {
 	}
 	count, err := b.source.Read(destination)
 	b.readBytes += int64(count)
-	b.isAtEnd = err == io.EOF //nolint:errorlint // A wrapped io.EOF is a failure.
+	b.isAtEnd = err == io.EOF // A wrapped io.EOF is a failure.
 	if err := b.limit.check(b.readBytes); err != nil {
 		return 0, err
 	}

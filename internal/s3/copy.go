@@ -32,7 +32,7 @@ func (c *call) parseCopySource() (bucket, key string, err error) {
 			return "", "", err
 		}
 	}
-	path, err := url.PathUnescape(escapedPath)
+	path, err := url.QueryUnescape(escapedPath) // s5cmd encodes a space as "+" here.
 	if bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/"); err != nil || key == "" {
 		return "", "", apierror.InvalidArgument.Errorf("x-amz-copy-source must be a URL-encoded BUCKET/KEY")
 	}

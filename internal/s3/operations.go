@@ -103,10 +103,10 @@ var operations = []operation{
 }
 
 // commonHeaders are accepted by every operation: they describe the signature or
-// the body, or have no effect without object lock, billing and archival storage.
+// the body, or have no effect without object lock, billing, archival storage and annotations.
 var commonHeaders = newSet("X-Amz-Date", "X-Amz-Content-Sha256", "X-Amz-Decoded-Content-Length", "X-Amz-Trailer",
 	"X-Amz-Sdk-Checksum-Algorithm", "X-Amz-User-Agent", "X-Amz-Api-Version", "X-Amz-Te", "X-Amz-Request-Payer",
-	"X-Amz-Bypass-Governance-Retention", "X-Amz-Optional-Object-Attributes")
+	"X-Amz-Bypass-Governance-Retention", "X-Amz-Optional-Object-Attributes", "X-Amz-Object-Annotation-Directive")
 
 // fixedHeaders are accepted only with the value that describes what the store does anyway.
 var fixedHeaders = map[string]string{
