@@ -1,0 +1,101 @@
+package s3_test
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestUnsupportedFeaturesAreNotImplemented(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		version := f.put("/runs/key?x-id=PutObject", []byte("content"), "X-Amz-Acl: private", "X-Amz-Storage-Class: STANDARD").getVersion()
+		for _, line := range []string{
+			"PUT /runs/key?retention", "PUT /runs/key?legal-hold", "PUT /runs/key?acl", "PUT /runs/key?partNumber=1", "PUT /runs/key?renameObject",
+			"DELETE /runs/key?unknown", "DELETE /runs/key?versionId=3", "GET /runs/key?versionId=3", "GET /runs/key?torrent",
+			"POST /runs/key?restore", "POST /runs/key?select&select-type=2", "PATCH /runs/key", "POST /runs",
+			"PUT /runs?versioning", "PUT /runs?lifecycle", "PUT /runs?encryption", "PUT /runs?policy", "PUT /runs?tagging", "PUT /runs?object-lock",
+			"DELETE /runs?policy", "DELETE /runs?cors", "GET /runs?lifecycle",
+		} {
+			f.send(line, nil).requireError(http.StatusNotImplemented, "NotImplemented")
+		}
+		for _, header := range []string{
+			"X-Amz-Server-Side-Encryption: AES256", "X-Amz-Server-Side-Encryption-Customer-Algorithm: AES256", "X-Amz-Acl: public-read",
+			"X-Amz-Grant-Read: id=a", "X-Amz-Object-Lock-Mode: COMPLIANCE", "X-Amz-Bucket-Object-Lock-Enabled: true", "X-Amz-Storage-Class: GLACIER",
+			"X-Amz-Checksum-Sha512: AA==", "X-Amz-Checksum-Algorithm: XXHASH3", "X-Amz-Write-Offset-Bytes: 7", "X-Amz-Website-Redirect-Location: /a",
+			"X-Amz-Security-Token: a", "Content-Range: bytes 0-1/2", "If-Unmodified-Since: Sat, 01 Jan 2000 00:00:00 GMT", `If-Match: "a", "b"`,
+		} {
+			for _, line := range []string{"PUT /runs/key", "POST /runs/key?uploads", "PUT /new"} {
+				f.send(line, nil, header).requireError(http.StatusNotImplemented, "NotImplemented")
+			}
+		}
+		f.send("DELETE /runs/key", nil, "If-None-Match: *").requireError(http.StatusNotImplemented, "NotImplemented")
+		require.Equal(f, version, f.requireContent("/runs/key", []byte("content")).getVersion())
+		require.Equal(f, []string{bucket}, f.send("GET /", nil).findElements("Name"))
+	})
+}
+
+func TestRefusesInputPastLimits(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		upload := f.createUpload("/runs/key")
+		// No body is sent, so each refusal precedes the transfer.
+		for _, test := range []struct{ line, header, code string }{
+			{"PUT /runs/" + strings.Repeat("k", 1025), "Content-Length: 1", "KeyTooLongError"},
+			{"PUT /runs/%ff", "Content-Length: 1", "InvalidURI"},
+			{"PUT /Runs/key", "Content-Length: 1", "InvalidBucketName"},
+			{"PUT /runs/key", "Content-Length: 1099511627777", "EntityTooLarge"},
+			{"PUT " + upload + "&partNumber=1", "Content-Length: 5368709121", "EntityTooLarge"},
+			{"POST " + upload, "Content-Length: 4194305", "MaxMessageLengthExceeded"},
+			{"PUT /runs/key?tagging", "Content-Length: 65537", "MaxMessageLengthExceeded"},
+		} {
+			f.dial().sendHeader(test.line, test.header, "Expect: 100-continue").receive().requireError(http.StatusBadRequest, test.code)
+		}
+		f.send("PUT /runs/key", nil, "X-Amz-Meta-A: "+strings.Repeat("a", 8<<10)).requireError(http.StatusBadRequest, "MetadataTooLarge")
+		f.send("PUT /runs/key", nil, "X-Amz-Tagging: a&b&c&d&e&f&g&h&i&j&k").requireError(http.StatusBadRequest, "InvalidTag")
+		f.send("PUT /runs/key", nil, "Padding: "+strings.Repeat("a", 40<<10)).requireStatus(http.StatusRequestHeaderFieldsTooLarge)
+		for _, document := range []string{
+			"<Delete>" + strings.Repeat("<Object><Key>a</Key></Object>", 1001) + "</Delete>",
+			"<Delete>" + strings.Repeat("<a>", 1<<20),
+			`<!DOCTYPE a [<!ENTITY e "key">]><Delete><Object><Key>&e;</Key></Object></Delete>`,
+		} {
+			f.send("POST /runs?delete", []byte(document)).requireError(http.StatusBadRequest, "MalformedXML")
+		}
+		f.requireAbsent("/runs/key")
+	})
+}
+
+func TestClosesStalledConnections(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		const size = 16 << 20
+		f.put("/runs/key", generateBytes(size))
+		connections := map[string]*rawConnection{
+			"silent":           f.dial(),
+			"partial header":   f.dial().sendBytes([]byte("GET / HTTP/1.1\r\n")),
+			"idle":             f.dial().sendHeader("HEAD /runs/key"),
+			"unread body":      f.dial().sendHeader("PUT /runs/key?retention", "Content-Length: 10"),
+			"stalled download": f.dial().sendHeader("GET /runs/key"),
+		}
+		time.Sleep(5*time.Minute + time.Second)
+		for name, connection := range connections {
+			require.NoError(f, connection.SetReadDeadline(time.Now().Add(time.Second)))
+			receivedBytes, err := io.Copy(io.Discard, connection)
+			require.NoError(f, err, name)
+			require.Less(f, receivedBytes, int64(size), name)
+		}
+	})
+}
+
+func TestSlowUploadSucceeds(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		connection := f.dial().sendHeader("PUT /runs/key", "Content-Length: 3")
+		for _, character := range []byte("abc") {
+			time.Sleep(50 * time.Second)
+			connection.sendBytes([]byte{character})
+		}
+		connection.receive().requireOK()
+		f.requireContent("/runs/key", []byte("abc"))
+	})
+}
