@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-.PHONY: demo dist build test test-race lint generate
+.PHONY: demo dist build test test-race test-clients lint generate
 
 build:
 	CGO_ENABLED=0 go build -o bin/cpstore ./cmd/cpstore
@@ -23,6 +23,14 @@ test:
 
 test-race:
 	go test -race -short -timeout 45m ./...
+
+# Installs real S3 clients, with micromamba into .tools/ and with apt-get, and runs them against a local cluster.
+test-clients:
+	test/clients/install.sh .tools
+	.tools/boto3/bin/ruff check --no-cache test/clients
+	.tools/boto3/bin/ruff format --check --no-cache test/clients
+	.tools/boto3/bin/mypy --strict --ignore-missing-imports --cache-dir .tools/mypy-cache test/clients
+	go test -tags clients -count 1 -timeout 20m ./test/clients
 
 lint:
 	go vet ./...

@@ -1,0 +1,36 @@
+#!/usr/bin/env bash
+# Installs the S3 clients: conda-forge's into the directory $1, and Debian's system-wide.
+set -euo pipefail
+tools_directory=$(realpath -m "$1")
+
+fail() {
+	echo "test-clients: $1" >&2
+	exit 1
+}
+
+# Creates the environment $1 with the packages that follow, unless it already has exactly those.
+create_environment() {
+	local prefix=$tools_directory/$1
+	shift
+	if [[ -f $prefix/.packages && $(<"$prefix/.packages") == "$*" ]]; then
+		return
+	fi
+	command -v micromamba >/dev/null || fail "micromamba is not on PATH; it is needed to install $* from conda-forge"
+	micromamba create --yes --quiet --prefix "$prefix" --override-channels --channel conda-forge "$@"
+	echo "$*" >"$prefix/.packages"
+}
+
+# awscli, boto3 and s3fs each pin their own botocore, so they cannot share an environment.
+create_environment clients awscli=2.36.47 rclone=1.73.3 s5cmd=2.3.0 minio-client=2025.08.13
+create_environment boto3 boto3=1.43.107 ruff=0.16.9 mypy=2.3.0
+create_environment s3fs s3fs=2026.9.0
+
+if [[ ! -x /usr/bin/aws || ! -x /usr/bin/samtools ]]; then
+	command -v apt-get >/dev/null || fail "apt-get is not on PATH; install awscli and samtools into /usr/bin"
+	apt_get=(apt-get -o DPkg::Lock::Timeout=300)
+	if [[ $EUID -ne 0 ]]; then
+		apt_get=(sudo "${apt_get[@]}")
+	fi
+	"${apt_get[@]}" update
+	DEBIAN_FRONTEND=noninteractive "${apt_get[@]}" install --yes --no-install-recommends awscli samtools
+fi

@@ -1,0 +1,123 @@
+//go:build clients
+
+package clients
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+)
+
+func testAWSCLI(f *fixture, executable string) {
+	aws := f.newTool(executable, "--endpoint-url", f.endpoint)
+	run := f.writeRun()
+	aws.run("s3", "sync", "run", f.getURL("run/"), "--metadata", "lane=1")
+	f.requireStored("run/", run)
+	require.Empty(f, aws.run("s3", "sync", "run", f.getURL("run/")), "a second sync has nothing to upload")
+	require.Contains(f, aws.run("s3", "ls", f.getURL("run/")), " ACGT+TGCA.fastq\n")
+
+	// The large file is copied with UploadPartCopy.
+	aws.run("s3", "cp", "--recursive", f.getURL("run/"), f.getURL("copy/"))
+	aws.run("s3api", "put-object-tagging", "--bucket", f.bucket, "--key", "copy/b%az", "--tagging", "TagSet=[{Key=qc,Value=pass}]")
+	f.requireStored("copy/", run)
+	for _, key := range []string{"copy/b%az", "copy/reads.bam"} {
+		info, err := f.store.Stat(f.Context(), f.bucket, key)
+		require.NoError(f, err)
+		require.Equal(f, map[string]string{"lane": "1"}, info.UserMetadata)
+	}
+	require.Contains(f, aws.run("s3api", "get-object-tagging", "--bucket", f.bucket, "--key", "copy/b%az"), `"Value": "pass"`)
+
+	f.putNatively("native/", run)
+	for _, prefix := range []string{"run", "native"} {
+		aws.run("s3", "sync", f.getURL(prefix+"/"), "download/"+prefix)
+		f.requireDirectory("download/"+prefix, run)
+	}
+
+	aws.run("s3api", "put-object", "--bucket", f.bucket, "--key", "b%az", "--body", "run/b%az")
+	require.Equal(f, run["b%az"], f.readObject("b%az"))
+	aws.requireFailure("InvalidRange", "s3api", "get-object", "--bucket", f.bucket, "--key", "b%az", "--range", "bytes=5000-", "range.out")
+	aws.requireFailure("NotImplemented", "s3", "cp", "--sse", "AES256", "run/b%az", f.getURL("encrypted"))
+	aws.requireFailure("BucketNotEmpty", "s3", "rb", f.getURL(""))
+
+	aws.run("s3", "rm", "--recursive", f.getURL(""))
+	f.requireStored("", nil)
+	aws.run("s3", "rb", f.getURL(""))
+	require.NotContains(f, aws.run("s3", "ls"), f.bucket)
+}
+
+func testRclone(f *fixture) {
+	// rclone gets a key for its bucket alone, although it calls CreateBucket first.
+	var accessKey, secretKey string
+	_, err := fmt.Sscanf(f.cluster.RunSuccessfully("key", "create", "rclone", "--read", f.bucket, "--write", f.bucket),
+		"access_key = %q\nsecret_key = %q", &accessKey, &secretKey)
+	require.NoError(f, err)
+	configPath := f.writeFile("rclone.conf", fmt.Appendf(nil,
+		"[store]\ntype = s3\nprovider = Other\nendpoint = %s\naccess_key_id = %s\nsecret_access_key = %s\nupload_cutoff = 8M\n", f.endpoint, accessKey, secretKey))
+	// rclone takes its CA from SSL_CERT_FILE; the SDK inside it cannot apply AWS_CA_BUNDLE to rclone's transport.
+	f.environment = append(f.environment, "AWS_CA_BUNDLE=")
+	rclone := f.newTool(f.findTool("clients/bin/rclone"), "--config", configPath, "--retries", "1", "--low-level-retries", "1")
+	remote := "store:" + f.bucket
+
+	run := f.writeRun()
+	rclone.run("copy", "run", remote+"/run")
+	f.requireStored("run/", run)
+	rclone.run("check", "run", remote+"/run")
+	rclone.run("copy", remote+"/run", remote+"/copy")
+	rclone.run("touch", "--timestamp", "2020-01-02T03:04:05", remote+"/copy/b%az")
+	require.Contains(f, rclone.run("lsl", remote+"/copy/b%az"), "2020-01-02")
+	rclone.run("check", "--download", "run", remote+"/copy")
+
+	// rclone must not take a native ETag for an MD5.
+	f.putNatively("native/", run)
+	rclone.run("check", "run", remote+"/native")
+	rclone.run("copy", "--multi-thread-cutoff", "8M", remote+"/native", "download")
+	f.requireDirectory("download", run)
+
+	f.writeFile("run/b%az", generateBytes(len(run["b%az"])))
+	rclone.requireFailure("1 differences found", "check", "run", remote+"/run")
+	rclone.run("delete", remote)
+	f.requireStored("", nil)
+}
+
+func testS5cmd(f *fixture) {
+	s5cmd := f.newTool(f.findTool("clients/bin/s5cmd"), "--endpoint-url", f.endpoint, "--retry-count", "0")
+	run := f.writeRun()
+	s5cmd.run("cp", "--part-size", "5", "run/", f.getURL("run/"))
+	f.requireStored("run/", run)
+	require.Len(f, strings.Split(strings.TrimSpace(s5cmd.run("ls", f.getURL("run/*"))), "\n"), len(run))
+	s5cmd.run("cp", f.getURL("run/*"), f.getURL("copy/"))
+	s5cmd.run("cp", "--part-size", "5", f.getURL("copy/*"), "download/")
+	f.requireDirectory("download", run)
+	s5cmd.run("rm", f.getURL("*"))
+	f.requireStored("", nil)
+}
+
+// testMinIOClient covers signed chunks, which mc sends without TLS, with and without a signed trailer.
+func testMinIOClient(f *fixture) {
+	f.environment = append(f.environment, fmt.Sprintf("MC_HOST_store=%s://%s:%s@%s", f.scheme, f.cluster.AccessKey, f.cluster.SecretKey, f.cluster.S3Endpoints[0]))
+	mc := f.newTool(f.findTool("clients/bin/mc"), "--quiet")
+	run := f.writeRun()
+	mc.run("cp", "--recursive", "run/", "store/"+f.bucket+"/run/")
+	f.requireStored("run/", run)
+	mc.run("cp", "--recursive", "--checksum", "CRC32C", "run/", "store/"+f.bucket+"/trailer/")
+	mc.run("cp", "--recursive", "store/"+f.bucket+"/trailer/", "download/")
+	f.requireDirectory("download", run)
+}
+
+func (f *fixture) runPython(environmentName, script string, arguments ...string) {
+	path, err := filepath.Abs(script)
+	require.NoError(f, err)
+	f.newTool(f.findTool(environmentName+"/bin/python"), path).run(arguments...)
+}
+
+func testBoto3(f *fixture) {
+	f.runPython("boto3", "check_boto3.py", f.bucket, f.endpoint, f.scheme+"://"+f.cluster.S3Endpoints[1])
+	require.Equal(f, "one line\n", string(f.readObject("line.txt")))
+}
+
+func testS3FS(f *fixture) {
+	f.runPython("s3fs", "check_s3fs.py", f.bucket, f.endpoint)
+	f.requireStored("", files{"log.txt": []byte("first\nsecond\n")})
+}
