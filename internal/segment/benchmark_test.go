@@ -33,7 +33,7 @@ func openBenchmarkStores(b *testing.B, count int) []*Store {
 	b.Cleanup(func() { assert.NoError(b, os.RemoveAll(directory)) })
 	stores := make([]*Store, count)
 	for i := range stores {
-		stores[i], err = Open(Options{FS: filesystem.NewOS(), Directory: directory + "/" + strconv.Itoa(i), ClusterID: testClusterID})
+		stores[i], err = Open(Options{FS: filesystem.NewOS(), Directory: directory + "/" + strconv.Itoa(i), ClusterID: testClusterID, SegmentBytes: 64 << 20})
 		require.NoError(b, err)
 		b.Cleanup(func() { assert.NoError(b, stores[i].Close()) })
 	}

@@ -52,6 +52,7 @@ func (c *committer) run() {
 		for requests = s.queue.takeCommit(requests[:0]); len(requests) > 0; requests = s.queue.takeCommit(requests[:0]) {
 			c.commit(requests)
 			clear(requests)
+			delayVariant()
 		}
 	}
 	c.closeSegment()
@@ -119,6 +120,9 @@ func (c *committer) appendFragments() error {
 	offset, size := getOffset(c.position.getPage()), getOffset(end.getPage()-c.position.getPage())
 	if err := c.prepareSegment(size); err != nil {
 		return err
+	}
+	if err := c.prepareVariant(offset, size); err != nil {
+		return s.fail(err)
 	}
 	if err := c.writeDurably(offset); err != nil {
 		return err

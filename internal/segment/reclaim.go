@@ -60,6 +60,9 @@ func (m *maintainer) reclaimSegment(segmentID uint32, garbage []location) error 
 		delete(m.punchedSegments, segmentID)
 		return ignoreNotExist(err)
 	}
+	if variant == "compact" {
+		return nil
+	}
 	holes, err := m.planHoles(garbage)
 	if err != nil {
 		return ignoreNotExist(err)
