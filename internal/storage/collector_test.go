@@ -1,0 +1,130 @@
+package storage
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// verdictDelay is the longest time from a write to its first verdict.
+const verdictDelay = 2*maxRoundInterval + time.Second
+
+func TestCollectorFollowsVerdicts(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		n := c.startNode("storage", 1)
+		time.Sleep(verdictDelay)
+		kept, dead, late, orphan := n.write(1, 0, 100), n.write(1, 1, 100), n.write(1, 0, 100), n.write(1, 1, 1<<20)
+		c.setVerdict(protocol.Verdict_VERDICT_KEEP, kept)
+		c.setVerdict(protocol.Verdict_VERDICT_DEAD, dead)
+		time.Sleep(verdictDelay)
+		n.requireAbsent(dead)
+
+		time.Sleep(stageTimeout - verdictDelay - time.Second)
+		c.setVerdict(protocol.Verdict_VERDICT_KEEP, late)
+		n.requirePresent(orphan)
+		require.InDelta(t, stageTimeout.Seconds(), n.getMetric("oldest_unconfirmed_fragment_age_seconds"), verdictDelay.Seconds())
+		c.inspect(func() { require.EqualValues(t, 2, c.diskReports[1].UnconfirmedFragmentCount) })
+
+		time.Sleep(verdictDelay)
+		n.requireAbsent(orphan)
+		n.requirePresent(kept, late)
+		require.Less(t, n.memory.GetAllocatedBytes("/disk-1/segments"), int64(32<<10))
+		require.Zero(t, n.getMetric("oldest_unconfirmed_fragment_age_seconds"))
+		c.inspect(func() {
+			require.Equal(t, 1, c.questionCounts[kept.id])
+			require.LessOrEqual(t, c.questionCounts[orphan.id], 8)
+		})
+
+		// A write that arrives after its delete is collected again.
+		_, err := n.call("writer", dead.newWrite())
+		require.NoError(t, err)
+		time.Sleep(verdictDelay)
+		n.requireAbsent(dead)
+	})
+}
+
+func TestOnlyDeadVerdictDeletes(t *testing.T) {
+	for _, verdict := range []protocol.Verdict{protocol.Verdict_VERDICT_KEEP, protocol.Verdict_VERDICT_PENDING, 9} {
+		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			c.inspect(func() { c.verdictOnAbort = verdict })
+			n := c.startNode("storage", 1)
+			fragment := n.write(1, 0, 100)
+			time.Sleep(3 * stageTimeout)
+			c.inspect(func() { require.Contains(t, c.verdicts, fragment.id.AttemptID(), "an abort was proposed") })
+			n.requirePresent(fragment)
+		})
+	}
+}
+
+func TestUnreachableShardDoesNotDelayOthers(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *testCluster) {
+		n := c.startNode("storage", 1)
+		c.network.Isolate(metadataAddresses[1])
+		reachable, unreachable := n.write(1, 0, 100), n.write(1, 1, 100)
+		c.setVerdict(protocol.Verdict_VERDICT_DEAD, unreachable)
+		time.Sleep(stageTimeout + 2*verdictDelay)
+		n.requireAbsent(reachable)
+		n.requirePresent(unreachable)
+		c.network.Heal()
+		time.Sleep(2 * verdictDelay)
+		n.requireAbsent(unreachable)
+	})
+}
+
+func TestRestartFindsUnconfirmedAndLeakedFragments(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		n := c.startNode("storage", 1)
+		// These fill the first pages of the full pass, and more than one request.
+		const confirmedCount = 3 * firstPassPageSize
+		time.Sleep(verdictDelay)
+		for range confirmedCount {
+			c.setVerdict(protocol.Verdict_VERDICT_KEEP, n.write(1, 0, 1))
+		}
+		time.Sleep(time.Millisecond)
+		leaked, unconfirmed := n.write(1, 0, 1), n.write(1, 0, 1)
+		c.setVerdict(protocol.Verdict_VERDICT_KEEP, leaked)
+		time.Sleep(verdictDelay)
+		c.inspect(func() { require.Equal(t, 2, c.requestCount) })
+		time.Sleep(time.Minute)
+		n.crash()
+		c.setVerdict(protocol.Verdict_VERDICT_DEAD, leaked, unconfirmed)
+
+		require.NoError(t, n.start())
+		time.Sleep(maxRoundInterval)
+		n.requireAbsent(unconfirmed)
+		n.requirePresent(leaked)
+		var fragmentCount, orphanCount uint64
+		for page := (&protocol.CountOrphansResponse{}); fragmentCount == 0 || len(page.Cursor) > 0; {
+			request := &protocol.CountOrphansRequest{DiskId: 1, Cursor: page.Cursor}
+			page = &protocol.CountOrphansResponse{}
+			_, err := n.call("admin", rpc.Request{Method: protocol.Method_COUNT_ORPHANS, Message: request, Response: page})
+			require.NoError(t, err)
+			fragmentCount, orphanCount = fragmentCount+page.FragmentCount, orphanCount+page.OrphanFragmentCount
+		}
+		require.Equal(t, []uint64{confirmedCount + 1, 1}, []uint64{fragmentCount, orphanCount})
+		time.Sleep(3 * maxRoundInterval)
+		n.requireAbsent(leaked)
+	})
+}
+
+func TestCollectorRevisitsFragmentsBeyondItsLimit(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		const shardCount, shardLimit = 4096, maxTrackedCount / 4096
+		c.inspect(func() { c.clusterMap.Settings.ShardCount = shardCount })
+		n := c.startNode("storage", 1)
+		time.Sleep(verdictDelay)
+		var fragments []testFragment
+		for range 3 * shardLimit {
+			fragments = append(fragments, n.write(1, 0, 1))
+		}
+		time.Sleep(verdictDelay)
+		require.EqualValues(t, shardLimit, n.getMetric("unconfirmed_fragments"))
+		c.setVerdict(protocol.Verdict_VERDICT_DEAD, fragments...)
+		time.Sleep(3 * verdictDelay)
+		require.Zero(t, n.getMetric("fragments"))
+	})
+}

@@ -1,0 +1,271 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/checksum"
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/stripeio"
+)
+
+// corruptFiles flips a bit in each file of a directory that contains pattern.
+func corruptFiles(t *testing.T, memory *filesystem.Memory, directory string, pattern []byte) {
+	names, err := memory.List(directory)
+	require.NoError(t, err)
+	corruptCount := 0
+	for _, name := range names {
+		contents, err := filesystem.ReadFile(memory, directory+"/"+name)
+		require.NoError(t, err)
+		if offset := bytes.Index(contents, pattern); offset >= 0 {
+			file, err := memory.OpenDataFile(directory + "/" + name)
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(file.WriteVectorAt([][]byte{{pattern[0] ^ 1}}, int64(offset)), file.SyncData()))
+			corruptCount++
+		}
+	}
+	require.Positive(t, corruptCount)
+}
+
+func TestAcknowledgedChangesSurvivePowerLossWithoutControlGroup(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		n := c.startNode("storage", 2)
+		small, large, deleted := n.write(1, 0, 100), n.write(2, 0, 1<<20), n.write(1, 0, 100)
+		_, err := n.call(rpc.NodeKeyID, deleted.newDelete())
+		require.NoError(t, err)
+		n.crash()
+		for _, address := range metadataAddresses {
+			c.network.Isolate(address)
+		}
+		require.NoError(t, n.start())
+		require.True(t, n.server.IsReady())
+		later := n.write(2, 1, 100)
+		time.Sleep(3 * stageTimeout)
+		n.requirePresent(small, large, later, small)
+		n.requireAbsent(deleted)
+	})
+}
+
+func TestGrants(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *testCluster) {
+		n := c.startNode("storage", 1)
+		stored, foreign := n.write(1, 0, 100), newTestFragment(1, 0, 100)
+		foreign.id = protocol.NewFragmentID(protocol.NewAttemptID(otherBucketID, 0, time.Now()), 0)
+		for keyID, requests := range map[string][]rpc.Request{
+			"reader": {stored.newWrite(), foreign.newRead(), stored.newDelete(), {Method: protocol.Method_COUNT_ORPHANS}},
+			"writer": {stored.newRead(), foreign.newWrite(), stored.newDelete()},
+			"admin":  {stored.newDelete(), {Method: protocol.Method_CHECK_FRAGMENTS}, {Method: protocol.Method_REBUILD_FRAGMENTS}},
+		} {
+			for _, request := range requests {
+				n.requireCode(protocol.Code_PERMISSION_DENIED, keyID, request)
+			}
+		}
+		overwrite := newTestFragment(1, 0, 101)
+		overwrite.id = stored.id
+		n.requireCode(protocol.Code_ALREADY_EXISTS, "writer", overwrite.newWrite())
+		n.requirePresent(stored)
+	})
+}
+
+func TestInvalidRequests(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *testCluster) {
+		n := c.startNode("storage", 1)
+		c.startNode("other", 1)
+		tooManyIDs := make([]byte, (protocol.MaxBatchFragments+1)*protocol.FragmentIDSize)
+		for _, request := range []rpc.Request{
+			{Method: protocol.Method_WRITE_FRAGMENT},
+			{Method: protocol.Method_READ_FRAGMENT},
+			{Method: protocol.Method_REBUILD_FRAGMENTS},
+			newTestFragment(1, 0, 0).newWrite(),
+			{Method: protocol.Method_DELETE_FRAGMENTS, Message: &protocol.DeleteFragmentsRequest{DiskId: 1, FragmentIds: []byte{1}}},
+			{Method: protocol.Method_CHECK_FRAGMENTS, Message: &protocol.CheckFragmentsRequest{DiskId: 1, FragmentIds: tooManyIDs}},
+			{Method: protocol.Method_COUNT_ORPHANS, Message: &protocol.CountOrphansRequest{DiskId: 1, Cursor: []byte{1}}},
+		} {
+			n.requireCode(protocol.Code_INVALID_ARGUMENT, rpc.NodeKeyID, request)
+		}
+		for _, diskID := range []uint32{0, 2, 99} {
+			n.requireCode(protocol.Code_STALE_MAP, "writer", newTestFragment(diskID, 0, 1).newWrite())
+		}
+		corrupt := newTestFragment(1, 0, 100)
+		corrupt.data[0] ^= 1
+		n.requireCode(protocol.Code_CORRUPT, "writer", corrupt.newWrite())
+		n.requireAbsent(corrupt)
+	})
+}
+
+func TestUnusableDisksDoNotStopOthers(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		n := c.startNode("storage", 5)
+		var fragments []testFragment
+		for diskID := range uint32(5) {
+			fragments = append(fragments, n.write(diskID+1, 0, 100))
+		}
+		// Disk 1 is emptied, 2 cannot be opened, 3 fails a sync and 4 is removed.
+		n.stop()
+		require.NoError(t, errors.Join(n.memory.RemoveAll("/disk-1"), n.memory.Remove("/disk-2/FORMAT")))
+		c.inspect(func() { c.clusterMap.Disks[3].State = protocol.State_STATE_REMOVED })
+		require.NoError(t, n.start())
+		n.memory.SetFaultHook(func(operation filesystem.Operation, path string) error {
+			if operation == filesystem.OperationSync && strings.HasPrefix(path, "/disk-3") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		for _, fragment := range fragments[:4] {
+			n.requireCode(protocol.Code_DISK_OFFLINE, "writer", newTestFragment(fragment.diskID, 0, 1).newWrite())
+			n.requireCode(protocol.Code_DISK_OFFLINE, "reader", fragment.newRead())
+			n.requireCode(protocol.Code_DISK_OFFLINE, rpc.NodeKeyID, fragment.newDelete())
+			n.requireCode(protocol.Code_DISK_OFFLINE, rpc.NodeKeyID, rpc.Request{
+				Method: protocol.Method_CHECK_FRAGMENTS, Message: &protocol.CheckFragmentsRequest{DiskId: fragment.diskID, FragmentIds: fragment.id[:]},
+			})
+		}
+		n.requirePresent(fragments[4], n.write(6, 0, 200))
+		time.Sleep(5 * time.Second)
+		require.True(t, n.server.IsReady())
+		c.inspect(func() {
+			require.True(t, c.diskReports[3].IsOffline)
+			require.False(t, c.diskReports[6].IsOffline)
+			require.EqualValues(t, 200, c.diskReports[6].StoredBytes)
+		})
+
+		n.stop()
+		n.diskPaths = []string{"/disk-2"}
+		require.ErrorContains(t, n.start(), "no FORMAT file")
+	})
+}
+
+func TestCorruptIndexIsRebuiltWhileRunning(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		n := c.startNode("storage", 1)
+		var fragments []testFragment
+		for range 500 {
+			time.Sleep(time.Millisecond)
+			fragments = append(fragments, n.write(1, 0, 10))
+		}
+		n.stop()
+		corruptFiles(t, n.memory, "/disk-1/index", fragments[250].table)
+		require.NoError(t, n.start())
+		n.requireCode(protocol.Code_DISK_OFFLINE, "reader", fragments[250].newRead())
+		time.Sleep(2 * minReopenInterval)
+		n.requirePresent(fragments...)
+	})
+}
+
+func TestColdReadDoesNotBlockConnection(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		n := c.startNode("storage", 2)
+		cold, other := n.write(1, 0, 100), n.write(2, 0, 100)
+		released, result := make(chan struct{}), make(chan error)
+		n.memory.SetFaultHook(func(operation filesystem.Operation, path string) error {
+			if operation == filesystem.OperationRead && strings.HasPrefix(path, "/disk-1/segments") {
+				<-released
+			}
+			return nil
+		})
+		go func() {
+			_, err := n.call("reader", cold.newRead())
+			result <- err
+		}()
+		synctest.Wait()
+		n.requirePresent(other)
+		close(released)
+		require.NoError(t, <-result)
+	})
+}
+
+func TestAdmissionBoundsActiveAndQueuedRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limit, started := newAdmission("tests", 2, 1), make(chan struct{}, 3)
+		ctx, cancel := context.WithCancel(t.Context())
+		action := func() error {
+			started <- struct{}{}
+			<-ctx.Done()
+			return nil
+		}
+		for range 3 {
+			go func() { _ = limit.reserveAndRun(ctx, action) }()
+		}
+		synctest.Wait()
+		require.Len(t, started, 2)
+		require.Equal(t, protocol.Code_OVERLOADED, protocol.GetCode(limit.reserve()))
+		cancel()
+		synctest.Wait()
+		require.NoError(t, limit.reserve())
+	})
+}
+
+func TestScrubberReportsCorruptFragment(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		n := c.startNode("storage", 1)
+		intact, corrupt, checked := n.write(1, 0, 1000), n.write(1, 1, 1001), n.write(1, 0, 1002)
+		c.setVerdict(protocol.Verdict_VERDICT_KEEP, intact, corrupt, checked)
+		corruptFiles(t, n.memory, "/disk-1/segments", checked.data)
+		require.Equal(t, []uint64{0, checksum.HashTable(intact.table), 0}, n.checkFragments(true, checked, intact, newTestFragment(1, 0, 1)))
+		_, err := n.call(rpc.NodeKeyID, checked.newDelete())
+		require.NoError(t, err)
+
+		corruptFiles(t, n.memory, "/disk-1/segments", corrupt.data)
+		c.inspect(func() {
+			c.clusterMap.Settings.RepairDelayMs = 1000
+			c.publishMapLocked()
+		})
+		require.NotZero(t, n.checkFragments(false, corrupt)[0])
+		time.Sleep(repairDelay + 10*time.Second)
+		c.inspect(func() { require.Equal(t, []protocol.FragmentID{corrupt.id}, c.reportedIDs) })
+		require.Equal(t, []uint64{checksum.HashTable(intact.table), 0}, n.checkFragments(false, intact, corrupt))
+	})
+}
+
+func TestScrubIsRateLimitedAndResumes(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		const fragmentCount = 4 * scrubPageSize
+		n := c.startNode("storage", 1)
+		for range fragmentCount {
+			c.setVerdict(protocol.Verdict_VERDICT_KEEP, n.write(1, 0, minScrubCostBytes))
+		}
+		n.stop()
+		c.inspect(func() {
+			c.clusterMap.Settings.RepairDelayMs = 1000
+			c.publishMapLocked()
+		})
+		time.Sleep(scrubPeriodRepairDelays * repairDelay)
+		require.NoError(t, n.start())
+		time.Sleep(3 * time.Second)
+		require.InDelta(t, protocol.MaxFragmentBytes+5*scrubRateBytes, n.getMetric("scrubbed_bytes_total"), 2*minScrubCostBytes)
+		n.stop()
+		require.NoError(t, n.start())
+		time.Sleep(time.Minute)
+		require.EqualValues(t, (fragmentCount-2*scrubPageSize)*minScrubCostBytes, n.getMetric("scrubbed_bytes_total"))
+	})
+}
+
+func TestRebuildReproducesLostFragment(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		nodes := []*testNode{c.startNode("storage-1", 1), c.startNode("storage-2", 1), c.startNode("storage-3", 1)}
+		attemptID := protocol.NewAttemptID(testBucketID, 0, time.Now())
+		stripe, err := stripeio.New(nodes[0].router).Stage(t.Context(), attemptID, newTestFragment(0, 0, 2<<20).data)
+		require.NoError(t, err)
+		target := c.startNode("storage-4", 1)
+		nodes[stripe.DiskIds[1]-1].crash()
+
+		start := time.Now()
+		for range 8 {
+			replacementID := protocol.NewAttemptID(testBucketID, 0, time.Now())
+			request := &protocol.RebuildFragmentsRequest{Stripe: stripe, AttemptId: replacementID[:], FragmentIndexes: []uint32{1}, DiskIds: []uint32{4}}
+			_, err = target.call(rpc.NodeKeyID, rpc.Request{Method: protocol.Method_REBUILD_FRAGMENTS, Message: request})
+			require.NoError(t, err)
+			require.Equal(t, stripe.Checksums[1:2], target.checkFragments(true, testFragment{diskID: 4, id: protocol.NewFragmentID(replacementID, 1)}))
+		}
+		require.GreaterOrEqual(t, time.Since(start), 4*time.Second, "8 MiB at 1 MiB/s, after a burst of 4 MiB")
+	})
+}
