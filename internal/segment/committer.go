@@ -111,7 +111,7 @@ func (c *committer) appendFragments() error {
 	if _, _, isFull := s.index.getBacklog(); isFull {
 		return s.newBacklogError()
 	}
-	if getOffset(c.position.getPage()) >= s.options.SegmentBytes {
+	if getOffset(c.position.getPage()) >= s.options.SegmentBytes || s.punchedSegmentID.Load() == c.position.getSegmentID() {
 		c.closeSegment()
 		c.position = newPosition(c.position.getSegmentID()+1, 0)
 	}

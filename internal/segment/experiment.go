@@ -39,3 +39,10 @@ func delayVariant() {
 		time.Sleep(delay)
 	}
 }
+
+func getReclaimDelay() time.Duration {
+	if variant == "seal-slow" {
+		return 4 * reclaimDelay
+	}
+	return reclaimDelay
+}
