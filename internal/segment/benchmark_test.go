@@ -147,13 +147,11 @@ func (r *writeRun) measure() {
 	}
 	slices.Sort(r.latencies)
 	for unit, value := range map[string]float64{
-		"ns/op":        0,
-		"MiB/s":        float64(r.dataSize.Load()) / (1 << 20) / elapsed.Seconds(),
-		"cpu-us/write": float64(cpuTime.Microseconds()) / count,
-		"p50-ms":       r.latencies[len(r.latencies)/2].Seconds() * 1000,
-		"p99-ms":       r.latencies[len(r.latencies)*99/100].Seconds() * 1000,
-		"max-ms":       r.latencies[len(r.latencies)-1].Seconds() * 1000,
-		"punches":      float64(punchCount.Load()), "us/punch": float64(punchTime.Load()) / 1000 / float64(punchCount.Load()),
+		"ns/op":            0,
+		"MiB/s":            float64(r.dataSize.Load()) / (1 << 20) / elapsed.Seconds(),
+		"cpu-us/write":     float64(cpuTime.Microseconds()) / count,
+		"p50-ms":           r.latencies[len(r.latencies)/2].Seconds() * 1000,
+		"p99-ms":           r.latencies[len(r.latencies)*99/100].Seconds() * 1000,
 		"writes/sync":      count / commitCount,
 		"written/data":     writtenBytes / float64(r.dataSize.Load()),
 		"allocated/stored": allocatedBytes / storedBytes,

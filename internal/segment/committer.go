@@ -52,7 +52,6 @@ func (c *committer) run() {
 		for requests = s.queue.takeCommit(requests[:0]); len(requests) > 0; requests = s.queue.takeCommit(requests[:0]) {
 			c.commit(requests)
 			clear(requests)
-			delayVariant()
 		}
 	}
 	c.closeSegment()
@@ -111,7 +110,7 @@ func (c *committer) appendFragments() error {
 	if _, _, isFull := s.index.getBacklog(); isFull {
 		return s.newBacklogError()
 	}
-	if getOffset(c.position.getPage()) >= s.options.SegmentBytes || s.punchedSegmentID.Load() == c.position.getSegmentID() {
+	if getOffset(c.position.getPage()) >= s.options.SegmentBytes {
 		c.closeSegment()
 		c.position = newPosition(c.position.getSegmentID()+1, 0)
 	}
@@ -120,9 +119,6 @@ func (c *committer) appendFragments() error {
 	offset, size := getOffset(c.position.getPage()), getOffset(end.getPage()-c.position.getPage())
 	if err := c.prepareSegment(size); err != nil {
 		return err
-	}
-	if err := c.prepareVariant(offset, size); err != nil {
-		return s.fail(err)
 	}
 	if err := c.writeDurably(offset); err != nil {
 		return err

@@ -9,20 +9,14 @@ import (
 
 // Holes already return a dead fragment's space. Compaction only bounds the number
 // of files, extents and header pages that a few survivors keep. See journal/space-reclamation.md.
-var (
+const (
 	// A sealed segment is compacted when less than 1/compactionRatio of it is live,
-	compactionRatio int64 = 16
+	compactionRatio = 16
 	// and it has not changed for compactionDelay: until then, the survivors may die too.
 	compactionDelay = 10 * time.Minute
 	// compactionInterval separates compactions, so that deletes are served in between.
 	compactionInterval = time.Second
 )
-
-func init() {
-	if variant == "compact" {
-		compactionRatio, compactionDelay, compactionInterval = 2, 0, 0
-	}
-}
 
 // findSparseSegment returns the mostly dead sealed segment that has been unchanged for longest.
 func (x *index) findSparseSegment() (segmentID uint32, changedAt time.Time, isFound bool) {

@@ -70,7 +70,7 @@ func (m *maintainer) run(committerDone <-chan struct{}) {
 			m.checkpointTimer = time.After(checkpointDelay)
 		}
 		if len(m.garbage) > 0 && m.reclaimTimer == nil {
-			m.reclaimTimer = time.After(getReclaimDelay())
+			m.reclaimTimer = time.After(reclaimDelay)
 		}
 		select {
 		case request := <-s.tasks:

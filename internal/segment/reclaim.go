@@ -5,18 +5,9 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"strings"
-	"sync/atomic"
-	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
 )
-
-// maxActiveHoleCount holes may be punched at a time in a segment that is being
-// written. A punch holds the file's lock, so more would stall the commits.
-const maxActiveHoleCount = 16
-
-var punchTime, punchCount atomic.Int64
 
 // pageRange is the pages [start, end) of a segment.
 type pageRange struct{ start, end uint32 }
@@ -69,9 +60,6 @@ func (m *maintainer) reclaimSegment(segmentID uint32, garbage []location) error 
 		delete(m.punchedSegments, segmentID)
 		return ignoreNotExist(err)
 	}
-	if variant == "compact" {
-		return nil
-	}
 	holes, err := m.planHoles(garbage)
 	if err != nil {
 		return ignoreNotExist(err)
@@ -116,10 +104,6 @@ func (m *maintainer) punchHoles(segmentID uint32, holes []pageRange) error {
 		return nil
 	}
 	m.punchedSegments[segmentID] = struct{}{}
-	if len(holes) > maxActiveHoleCount && strings.Contains(variant, "seal") {
-		m.store.punchedSegmentID.Store(segmentID)
-	}
-	defer func(t time.Time) { punchTime.Add(int64(time.Since(t))); punchCount.Add(int64(len(holes))) }(time.Now())
 	return m.store.files.use(segmentID, func(file filesystem.DataFile) error {
 		for _, hole := range holes {
 			if err := file.PunchHole(getOffset(hole.start), getOffset(hole.end-hole.start)); err != nil {

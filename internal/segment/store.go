@@ -59,9 +59,6 @@ type Store struct {
 	closeOnce sync.Once
 	running   sync.WaitGroup
 
-	// punchedSegmentID is about to receive many holes, so the committer must seal it if it is active.
-	punchedSegmentID atomic.Uint32
-
 	commitCount, writtenBytes, reclaimedBytes atomic.Uint64
 }
 
