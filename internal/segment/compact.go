@@ -2,13 +2,14 @@ package segment
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// Holes already return a dead fragment's space. Compaction only bounds the number
-// of files, extents and header pages that a few survivors keep. See journal/space-reclamation.md.
+// Compaction bounds the files, extents and header pages that a few survivors keep,
+// and replaces punching where that is dearer. See journal/space-reclamation.md.
 const (
 	// A sealed segment is compacted when less than 1/compactionRatio of it is live,
 	compactionRatio = 16
@@ -16,6 +17,13 @@ const (
 	compactionDelay = 10 * time.Minute
 	// compactionInterval separates compactions, so that deletes are served in between.
 	compactionInterval = time.Second
+
+	// When punching is slow, a hole costs about as much as copying holeCostBytes.
+	holeCostBytes = 96 << 10
+	// At most 1/maxCopyRatio of a segment is copied to avoid holes.
+	maxCopyRatio = 4
+	// moveWindow fragments are moved at a time, which bounds memory and the delay to other writes.
+	moveWindow = 16
 )
 
 // findSparseSegment returns the mostly dead sealed segment that has been unchanged for longest.
@@ -29,6 +37,16 @@ func (x *index) findSparseSegment() (segmentID uint32, changedAt time.Time, isFo
 		}
 	}
 	return segmentID, changedAt, isFound
+}
+
+// isCopyCheaper reports whether moving a segment's survivors costs less than punching garbageCount dead copies.
+func (x *index) isCopyCheaper(segmentID uint32, garbageCount int) bool {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	usage := x.segments[segmentID]
+	holeCount := min(uint64(garbageCount), usage.fragmentCount+1)
+	return segmentID < x.state.Position.getSegmentID() && usage.storedBytes < holeCount*holeCostBytes &&
+		int64(usage.storedBytes)*maxCopyRatio < getOffset(usage.endPage)
 }
 
 // postponeCompaction keeps a segment that cannot be emptied from blocking the others.
@@ -59,23 +77,29 @@ func (m *maintainer) compactSegment() error {
 	}
 	m.compactionTimer = time.After(compactionInterval)
 	s.index.postponeCompaction(segmentID)
-	fragments, _, err := s.ListWritten(newPosition(segmentID, 0), newPosition(segmentID+1, 0), math.MaxInt)
+	m.moveFragments(segmentID)
+	return m.reclaimSegment(segmentID)
+}
+
+// moveFragments copies a sealed segment's live fragments to the active one. The
+// maintainer waits for the moves, so no delete can race them. A fragment that is
+// corrupt, or that the committer refuses, stays where it is.
+func (m *maintainer) moveFragments(segmentID uint32) {
+	fragments, _, err := m.store.ListWritten(newPosition(segmentID, 0), newPosition(segmentID+1, 0), math.MaxInt)
 	if err != nil {
-		s.options.Logger.Warn("cannot compact a segment", "segment", segmentID, "error", err)
-		return nil
+		m.store.options.Logger.Warn("cannot compact a segment", "segment", segmentID, "error", err)
 	}
-	// The maintainer waits for the moves, so no delete can race them. A
-	// fragment that is corrupt, or that the committer refuses, stays where it is.
-	moved := make(chan location, len(fragments))
-	for _, fragment := range fragments {
-		m.moveFragment(fragment.ID, moved)
-	}
-	for range fragments {
-		if previous := <-moved; previous.isValid() {
-			m.garbage = append(m.garbage, previous)
+	moved := make(chan location, moveWindow)
+	for window := range slices.Chunk(fragments, moveWindow) {
+		for _, fragment := range window {
+			m.moveFragment(fragment.ID, moved)
+		}
+		for range window {
+			if previous := <-moved; previous.isValid() {
+				m.addGarbage(previous, notLogged)
+			}
 		}
 	}
-	return m.reclaim()
 }
 
 // moveFragment sends the old location to moved, or a zero location on a failure.

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -11,7 +12,7 @@ import (
 const maxUnwrittenBytes = 8 << 20
 
 // Delete durably deletes fragments, ignoring the absent ones. Their space
-// returns to the file system about a second later.
+// returns to the file system about a second later, or within maxGarbageAge if punching is slow.
 func (s *Store) Delete(ids []protocol.FragmentID) error { return s.submit(task{ids: ids}) }
 
 func (m *maintainer) deleteFragments(ids []protocol.FragmentID) error {
@@ -36,10 +37,14 @@ func (m *maintainer) deleteFragments(ids []protocol.FragmentID) error {
 		m.log.unwritten = appendTombstone(m.log.unwritten, s.identity.Salt, tombstone{c.id, c.previous.location})
 	}
 	err = m.log.flush()
-	m.applyDeletes(changes)
+	logNumber := m.log.lastNumber
+	if err != nil {
+		logNumber = notLogged
+	}
+	m.applyDeletes(changes, logNumber)
 	if filesystem.IsFull(err) {
 		// The fragments are dead, so punching them before their tombstones are durable loses nothing.
-		if err = m.reclaim(); err == nil {
+		if err = m.reclaimNow(func(*garbage) bool { return true }); err == nil {
 			err = m.log.flush()
 		}
 	}
@@ -65,15 +70,14 @@ func (m *maintainer) planDeletes(ids []protocol.FragmentID) ([]change, error) {
 	return changes, nil
 }
 
-func (m *maintainer) applyDeletes(changes []change) {
+func (m *maintainer) applyDeletes(changes []change, logNumber uint32) {
 	if len(changes) == 0 {
 		return
 	}
 	m.store.index.apply(changes, 0)
 	m.deleteCount += uint64(len(changes))
 	for _, c := range changes {
-		m.garbage = append(m.garbage, c.previous.location)
-		m.deletedBytes += uint64(c.previous.size)
+		m.addGarbage(c.previous.location, logNumber).deletedBytes += uint64(c.previous.size)
 	}
 }
 
@@ -113,15 +117,21 @@ func (l *deleteLog) flush() error {
 	return nil
 }
 
-// rotate closes the log and returns the files that a checkpoint of the current index makes obsolete.
-func (l *deleteLog) rotate() []uint32 {
+func (l *deleteLog) close() {
 	if l.file != nil {
 		// Every flush has been synced.
 		_ = l.file.Close()
+		l.file = nil
 	}
-	numbers := l.numbers
-	l.file, l.numbers = nil, nil
-	return numbers
+}
+
+// rotate makes the next flush begin a file. It returns the files below firstKeptNumber, which the caller removes.
+func (l *deleteLog) rotate(firstKeptNumber uint32) []uint32 {
+	l.close()
+	count, _ := slices.BinarySearch(l.numbers, firstKeptNumber)
+	obsolete := l.numbers[:count]
+	l.numbers = l.numbers[count:]
+	return obsolete
 }
 
 // removeDeleteLogs removes logs that a checkpoint covers. It first records the last of them outside

@@ -6,12 +6,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-const (
-	// reclaimDelay lets the holes of several deletes coalesce.
-	reclaimDelay = time.Second
-	// checkpointDelay runs from the first change after a checkpoint.
-	checkpointDelay = 30 * time.Second
-)
+// checkpointDelay runs from the first change after a checkpoint.
+const checkpointDelay = 30 * time.Second
 
 // task is a request to the maintainer: an action, or else a delete.
 type task struct {
@@ -35,10 +31,10 @@ func (s *Store) submit(request task) error {
 type maintainer struct {
 	store *Store
 	log   deleteLog
-	// garbage holds the dead copies that have not been punched.
-	garbage []location
-	// deletedBytes is the part of garbage that was deleted, not moved.
-	deletedBytes uint64
+	// garbage is indexed by segment ID.
+	garbage map[uint32]*garbage
+	// punchDebtEnd is when the time spent on reclamation will be back within its duty limit.
+	punchDebtEnd time.Time
 	// punchedSegments have holes that may not be durable.
 	punchedSegments    map[uint32]struct{}
 	hasUnsyncedUnlinks bool
@@ -54,7 +50,7 @@ type maintainer struct {
 }
 
 func newMaintainer(store *Store) *maintainer {
-	return &maintainer{store: store, log: deleteLog{store: store}, punchedSegments: map[uint32]struct{}{}}
+	return &maintainer{store: store, log: deleteLog{store: store}, garbage: map[uint32]*garbage{}, punchedSegments: map[uint32]struct{}{}}
 }
 
 // run returns after the committer has, because the store is closing or has failed.
@@ -66,7 +62,7 @@ func (m *maintainer) run(committerDone <-chan struct{}) {
 		hasChanges, isUrgent, _ := s.index.getBacklog()
 		if isUrgent {
 			m.startCheckpoint()
-		} else if hasChanges && m.checkpointTimer == nil {
+		} else if (hasChanges || len(m.log.numbers) > 0) && m.checkpointTimer == nil {
 			m.checkpointTimer = time.After(checkpointDelay)
 		}
 		if len(m.garbage) > 0 && m.reclaimTimer == nil {
@@ -78,7 +74,7 @@ func (m *maintainer) run(committerDone <-chan struct{}) {
 		case <-s.index.changed:
 		case <-m.reclaimTimer:
 			m.reclaimTimer = nil
-			m.check(m.reclaim())
+			m.check(m.reclaimDueGarbage())
 		case <-m.checkpointTimer:
 			m.checkpointTimer = nil
 			m.startCheckpoint()
@@ -147,17 +143,20 @@ func (m *maintainer) startCheckpoint() {
 }
 
 // prepareCheckpoint freezes the index and returns the function that saves it.
-// The checkpoint replaces the delete logs, so the holes that recovery would
-// derive from them are made durable first.
+// It replaces the delete logs whose garbage has been durably reclaimed.
 func (m *maintainer) prepareCheckpoint() (write func() error, err error) {
 	s := m.store
-	if err := m.reclaim(); err != nil {
+	if err := m.reclaimNow(func(pending *garbage) bool { return pending.logNumber == notLogged }); err != nil {
 		return nil, err
 	}
 	if err := m.syncReclamation(); err != nil {
 		return nil, err
 	}
-	frozen, logNumbers := s.index.beginCheckpoint(), m.log.rotate()
+	firstKeptLogNumber := m.log.lastNumber + 1
+	for _, pending := range m.garbage {
+		firstKeptLogNumber = min(firstKeptLogNumber, pending.logNumber)
+	}
+	frozen, logNumbers := s.index.beginCheckpoint(), m.log.rotate(firstKeptLogNumber)
 	frozen.state.LogNumber = m.log.lastNumber
 	// Pebble compacts only when more is written, so an emptied index would keep its size.
 	fragmentCount, _ := s.index.getTotals()
@@ -185,7 +184,7 @@ func (m *maintainer) stop() {
 		m.startCheckpoint()
 		m.waitForCheckpoint()
 	}
-	m.log.rotate()
+	m.log.close()
 	// Pebble retries a failed flush without a delay until it is closed.
 	m.store.index.database.close()
 }

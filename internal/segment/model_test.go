@@ -140,6 +140,7 @@ func TestConcurrentOperationsKeepFragmentsIntact(t *testing.T) {
 		require.NoError(t, store.Close())
 		reopened := openTestStore(t, memory)
 		defer reopened.Close()
+		time.Sleep(2 * reclaimDelay)
 		require.Equal(t, countLiveBytes(t, reopened), getSegmentBytes(memory))
 	})
 }

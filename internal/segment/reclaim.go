@@ -12,36 +12,6 @@ import (
 // pageRange is the pages [start, end) of a segment.
 type pageRange struct{ start, end uint32 }
 
-// reclaim returns the space of the garbage to the file system. It can be repeated, also after a crash.
-func (m *maintainer) reclaim() error {
-	s := m.store
-	if err := s.Err(); err != nil {
-		return err
-	}
-	// A segment whose fragments died while it was active has no garbage left when it is sealed.
-	for ; m.activeSegmentID < s.index.getPosition().getSegmentID(); m.activeSegmentID++ {
-		if err := m.reclaimSegment(m.activeSegmentID, nil); err != nil {
-			return err
-		}
-	}
-	if len(m.garbage) == 0 {
-		return nil
-	}
-	slices.SortFunc(m.garbage, func(a, b location) int { return cmp.Compare(a.getPosition(), b.getPosition()) })
-	for len(m.garbage) > 0 {
-		segmentID := m.garbage[0].segmentID
-		count := countPrefix(m.garbage, func(l location) bool { return l.segmentID == segmentID })
-		if err := m.reclaimSegment(segmentID, m.garbage[:count]); err != nil {
-			return err
-		}
-		m.garbage = m.garbage[count:]
-	}
-	s.reclaimedBytes.Add(m.deletedBytes)
-	m.garbage, m.deletedBytes = nil, 0
-	m.scheduleCompaction()
-	return nil
-}
-
 // countPrefix returns the number of leading locations that match.
 func countPrefix(locations []location, isMatch func(location) bool) int {
 	if count := slices.IndexFunc(locations, func(l location) bool { return !isMatch(l) }); count >= 0 {
@@ -50,9 +20,22 @@ func countPrefix(locations []location, isMatch func(location) bool) int {
 	return len(locations)
 }
 
-// reclaimSegment unlinks a segment if it is empty, and otherwise punches its sorted garbage.
-func (m *maintainer) reclaimSegment(segmentID uint32, garbage []location) error {
+// reclaimSegment returns the space of a segment's garbage to the file system. It can be repeated, also after a crash.
+func (m *maintainer) reclaimSegment(segmentID uint32) error {
+	s, pending := m.store, cmp.Or(m.garbage[segmentID], &garbage{})
+	if err := m.unlinkOrPunch(segmentID, pending.locations); err != nil {
+		return err
+	}
+	s.reclaimedBytes.Add(pending.deletedBytes)
+	delete(m.garbage, segmentID)
+	return nil
+}
+
+func (m *maintainer) unlinkOrPunch(segmentID uint32, garbage []location) error {
 	s := m.store
+	if err := s.Err(); err != nil {
+		return err
+	}
 	if s.index.isRemovable(segmentID) {
 		m.hasUnsyncedUnlinks = true
 		err := s.options.FS.Remove(s.getFilePath(segmentsDirectory, segmentID))
@@ -60,6 +43,7 @@ func (m *maintainer) reclaimSegment(segmentID uint32, garbage []location) error 
 		delete(m.punchedSegments, segmentID)
 		return ignoreNotExist(err)
 	}
+	slices.SortFunc(garbage, func(a, b location) int { return cmp.Compare(a.dataPage, b.dataPage) })
 	holes, err := m.planHoles(garbage)
 	if err != nil {
 		return ignoreNotExist(err)

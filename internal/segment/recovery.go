@@ -31,7 +31,7 @@ func (m *maintainer) recoverStore() error {
 		return fmt.Errorf("%w: it ends at delete log %d, but log %d has been removed", ErrIndexCorrupt, x.state.LogNumber, removedLogNumber)
 	}
 	m.log.lastNumber = max(x.state.LogNumber, removedLogNumber)
-	// Sealed segments are considered for removal below, not by reclaim.
+	// Sealed segments are considered for removal below, not by reclaimNow.
 	m.activeSegmentID = math.MaxUint32
 	lastSegmentID := x.state.Position.getSegmentID()
 	for _, segmentID := range segmentIDs {
@@ -55,12 +55,11 @@ func (m *maintainer) recoverStore() error {
 		}
 	}
 	for _, segmentID := range segmentIDs {
-		if err := m.reclaimSegment(segmentID, nil); err != nil {
-			return err
+		if x.isRemovable(segmentID) {
+			if err := m.reclaimSegment(segmentID); err != nil {
+				return err
+			}
 		}
-	}
-	if err := m.reclaim(); !filesystem.IsFull(err) {
-		return err
 	}
 	return nil
 }
@@ -122,7 +121,7 @@ func (m *maintainer) replayGroup(g group, mayBeTorn bool) error {
 			return err
 		}
 		if !isIntact {
-			m.garbage = append(m.garbage, r.location)
+			m.addGarbage(r.location, notLogged)
 			continue
 		}
 		previous, err := x.get(r.id)
@@ -130,7 +129,7 @@ func (m *maintainer) replayGroup(g group, mayBeTorn bool) error {
 			return err
 		}
 		if previous.isPresent() {
-			m.garbage = append(m.garbage, previous.location)
+			m.addGarbage(previous.location, notLogged)
 		}
 		x.apply([]change{{id: r.id, previous: previous, next: r.entry}}, 0)
 	}
@@ -188,10 +187,15 @@ func (m *maintainer) replayDeletes() (lastSegmentID uint32, err error) {
 			if err != nil {
 				return 0, err
 			}
-			if current.isPresent() && current.getPosition() <= t.getPosition() {
-				m.applyDeletes([]change{{id: t.id, previous: current}})
+			deleted := []change{{id: t.id, previous: current}}
+			if current.location == t.location {
+				m.applyDeletes(deleted, number)
+			} else {
+				if current.isPresent() && current.getPosition() < t.getPosition() {
+					m.applyDeletes(deleted, notLogged)
+				}
+				m.addGarbage(t.location, number)
 			}
-			m.garbage = append(m.garbage, t.location)
 			lastSegmentID = max(lastSegmentID, t.segmentID)
 		}
 	}

@@ -114,6 +114,7 @@ func (w *workload) requireRecovery(t *testing.T, memory *filesystem.Memory, expe
 		}
 	}
 	require.Equal(t, presentCount, store.GetStats().FragmentCount)
+	time.Sleep(2 * reclaimDelay)
 	require.Equal(t, countLiveBytes(t, store), getSegmentBytes(memory))
 	writeEach(t, store, newFragment(1000, 10))
 	require.NoError(t, store.Close())

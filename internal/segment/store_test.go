@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -165,6 +167,11 @@ func TestStoreOnRealFileSystem(t *testing.T) {
 	require.NoError(t, store.Delete(listIDs(fragments[2])))
 	_, err = Open(options)
 	require.ErrorContains(t, err, "another process may be using it")
+	path, _, _ := findPage(t, store, fragments[0])
+	require.Eventually(t, func() bool {
+		var status syscall.Stat_t
+		return syscall.Stat(path, &status) == nil && status.Blocks*512 < 256<<10
+	}, time.Minute, 50*time.Millisecond)
 	storeID := store.ID()
 	require.NoError(t, store.Close())
 
@@ -173,10 +180,6 @@ func TestStoreOnRealFileSystem(t *testing.T) {
 	require.Equal(t, storeID, store.ID())
 	requirePresence(t, store, true, fragments[0], fragments[1], fragments[3])
 	requirePresence(t, store, false, fragments[2])
-	var status syscall.Stat_t
-	path, _, _ := findPage(t, store, fragments[0])
-	require.NoError(t, syscall.Stat(path, &status))
-	require.Less(t, status.Blocks*512, int64(256<<10))
 	require.NoError(t, store.Close())
 	requireCode(t, protocol.Code_DISK_OFFLINE, writeAll(store, fragments[0])[0])
 	requireCode(t, protocol.Code_DISK_OFFLINE, store.Delete(listIDs(fragments[0])))
@@ -322,6 +325,46 @@ func TestDeleteReturnsAllSpace(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, segmentIDs, 1)
 		require.Less(t, memory.GetAllocatedBytes(testDirectory), int64(ballastBytes+8*pageSize))
+	})
+}
+
+func TestSlowPunchingDefersSmallGarbage(t *testing.T) {
+	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		// Eight fragments fill a segment.
+		fragments := newFragments(33, 28<<10)
+		writeEach(t, store, fragments...)
+		var punchCount atomic.Int64
+		memory.SetFaultHook(func(operation filesystem.Operation, _ string) error {
+			if operation == filesystem.OperationPunch {
+				punchCount.Add(1)
+				time.Sleep(900 * time.Millisecond)
+			}
+			return nil
+		})
+		require.NoError(t, store.Delete(listIDs(fragments[0])))
+		time.Sleep(2 * reclaimDelay)
+		// The second segment gets one merged hole, the third is compacted and the fourth empties.
+		for _, fragment := range slices.Concat(fragments[8:12], fragments[16:20], fragments[21:32]) {
+			require.NoError(t, store.Delete(listIDs(fragment)))
+			time.Sleep(reclaimDelay)
+		}
+		time.Sleep(checkpointDelay - 15*reclaimDelay)
+		require.EqualValues(t, 1, punchCount.Load())
+		require.EqualValues(t, 1, store.index.checkpointCount)
+
+		// The checkpoint kept the delete log, so a crash forgets none of the deferred garbage.
+		crashed := memory.CrashClone()
+		recovered := openTestStore(t, crashed)
+		defer recovered.Close()
+		time.Sleep(2 * reclaimDelay)
+		require.Equal(t, countLiveBytes(t, recovered), getSegmentBytes(crashed))
+
+		time.Sleep(maxGarbageAge - 15*reclaimDelay)
+		require.EqualValues(t, 2, punchCount.Load())
+		require.Equal(t, countLiveBytes(t, store), getSegmentBytes(memory))
+		requirePresence(t, store, true, fragments[20])
+		time.Sleep(2 * checkpointDelay)
+		require.Zero(t, memory.GetAllocatedBytes(store.joinPath(deletesDirectory)))
 	})
 }
 
