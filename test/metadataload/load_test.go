@@ -6,6 +6,7 @@ package metadataload_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -56,20 +57,20 @@ func formatKey(index int) string {
 	return fmt.Sprintf("run-%07d/file-%02d", index/filesPerRun, index%filesPerRun)
 }
 
-func (l *load) callShard(b *testing.B, index int, key string, newRequest func(shardID uint32) rpc.Request) error {
+func (l *load) callShard(ctx context.Context, index int, key string, newRequest func(shardID uint32) rpc.Request) error {
 	shardID := protocol.ComputeShardID(l.bucketID, key, shardCount)
-	return l.routers[index%routerCount].CallGroup(b.Context(), shardID, newRequest(shardID))
+	return l.routers[index%routerCount].CallGroup(ctx, shardID, newRequest(shardID))
 }
 
 // commitKey stores the key as its own content, so that lookups can be checked.
-func (l *load) commitKey(b *testing.B, index int) error {
+func (l *load) commitKey(ctx context.Context, index int) error {
 	key, writeID, result := formatKey(index), protocol.NewUUIDv7(time.Now()), new(protocol.CommandResult)
 	commit := &protocol.Commit{Write: &protocol.Write{Id: writeID[:]}, Object: &protocol.Object{Size: inlineBytes}, InlineData: make([]byte, inlineBytes)}
 	for offset := copy(commit.InlineData, key); offset < inlineBytes; offset++ {
 		commit.InlineData[offset] = byte(rand.Uint32())
 	}
 	command := &protocol.Command{BucketId: l.bucketID, Key: key, Operation: &protocol.Command_Commit{Commit: commit}}
-	err := l.callShard(b, index, key, func(shardID uint32) rpc.Request {
+	err := l.callShard(ctx, index, key, func(shardID uint32) rpc.Request {
 		return rpc.Request{Method: protocol.Method_PROPOSE, Message: &protocol.ProposeRequest{ShardId: shardID, Command: command}, Response: result}
 	})
 	if err == nil && result.Outcome.Kind != protocol.OutcomeKind_OUTCOME_KIND_COMMITTED {
@@ -78,9 +79,9 @@ func (l *load) commitKey(b *testing.B, index int) error {
 	return err
 }
 
-func (l *load) lookUpKey(b *testing.B, index int) error {
+func (l *load) lookUpKey(ctx context.Context, index int) error {
 	key, response := formatKey(index), new(protocol.LookupResponse)
-	err := l.callShard(b, index, key, func(uint32) rpc.Request {
+	err := l.callShard(ctx, index, key, func(uint32) rpc.Request {
 		return rpc.Request{Method: protocol.Method_LOOKUP, Message: &protocol.LookupRequest{BucketId: l.bucketID, Key: key, Length: 1}, Response: response}
 	})
 	if err == nil && !bytes.HasPrefix(response.InlineData, []byte(key)) {
@@ -90,14 +91,17 @@ func (l *load) lookUpKey(b *testing.B, index int) error {
 }
 
 // runClosedLoop calls operate with 0, 1, 2, ... on concurrency goroutines while shouldContinue holds, and returns the rate.
-func runClosedLoop(concurrency int, shouldContinue func(index int) bool, operate func(index int) error) (perSecond float64, err error) {
+func runClosedLoop(concurrency int, shouldContinue func(index int) bool, operate func(ctx context.Context, index int) error) (perSecond float64, err error) {
 	var workers errgroup.Group
 	var nextIndex atomic.Int64
 	startTime := time.Now()
 	for range concurrency {
 		workers.Go(func() (err error) {
+			// A context shared by all workers would serialize them on its channel.
+			ctx, cancel := context.WithTimeout(context.Background(), time.Hour)
+			defer cancel()
 			for index := int(nextIndex.Add(1) - 1); err == nil && shouldContinue(index); index = int(nextIndex.Add(1) - 1) {
-				err = operate(index)
+				err = operate(ctx, index)
 			}
 			return err
 		})
@@ -125,11 +129,11 @@ func (l *load) runTimedLoad(b *testing.B, commitConcurrency, lookupConcurrency i
 	deadline, startCPU := time.Now().Add(*loadDuration), l.measureServerCPU(b)
 	isBeforeDeadline := func(int) bool { return time.Now().Before(deadline) }
 	loops.Go(func() (err error) {
-		commitRate, err = runClosedLoop(commitConcurrency, isBeforeDeadline, func(int) error { return l.commitKey(b, rand.IntN(*keyCount)) })
+		commitRate, err = runClosedLoop(commitConcurrency, isBeforeDeadline, func(ctx context.Context, _ int) error { return l.commitKey(ctx, rand.IntN(*keyCount)) })
 		return err
 	})
 	loops.Go(func() (err error) {
-		lookupRate, err = runClosedLoop(lookupConcurrency, isBeforeDeadline, func(int) error { return l.lookUpKey(b, rand.IntN(*keyCount)) })
+		lookupRate, err = runClosedLoop(lookupConcurrency, isBeforeDeadline, func(ctx context.Context, _ int) error { return l.lookUpKey(ctx, rand.IntN(*keyCount)) })
 		return err
 	})
 	require.NoError(b, loops.Wait())
@@ -171,9 +175,9 @@ func (l *load) measureWakeUp(b *testing.B) {
 		})
 	}
 	time.Sleep(time.Second)
-	_, err := runClosedLoop(4, func(index int) bool { return index < waiterCount }, func(index int) error {
+	_, err := runClosedLoop(4, func(index int) bool { return index < waiterCount }, func(ctx context.Context, index int) error {
 		commitTimes[index] = time.Now()
-		return l.commitKey(b, *keyCount+index)
+		return l.commitKey(ctx, *keyCount+index)
 	})
 	require.NoError(b, err)
 	require.NoError(b, waiters.Wait())
@@ -201,7 +205,7 @@ func BenchmarkMetadata(b *testing.B) {
 		require.NoError(b, err)
 		l.routers, l.bucketID = append(l.routers, router), view.BucketByName(bucketName).Id
 	}
-	rate, err := runClosedLoop(4096, func(index int) bool { return index < *keyCount }, func(index int) error { return l.commitKey(b, index) })
+	rate, err := runClosedLoop(4096, func(index int) bool { return index < *keyCount }, func(ctx context.Context, index int) error { return l.commitKey(ctx, index) })
 	require.NoError(b, err)
 	fmt.Printf("loaded %d keys at %.0f commits/s\n", *keyCount, rate)
 
