@@ -1,10 +1,7 @@
 // Package buffer pools payload memory by size class.
 package buffer
 
-import (
-	"math/bits"
-	"sync"
-)
+import "math/bits"
 
 // Each power of two is split into four classes, which wastes at most a fifth of a buffer.
 const (
@@ -13,8 +10,6 @@ const (
 	subclassBits = 2
 	classCount   = (maxSizeBits-minSizeBits)<<subclassBits + 1
 )
-
-var pools [classCount]sync.Pool
 
 // Buffer is pooled memory with one owner.
 type Buffer struct {
@@ -31,7 +26,7 @@ func Get(size int) *Buffer {
 		return Wrap(make([]byte, size))
 	}
 	classIndex, capacity := findClass(size)
-	b, _ := pools[classIndex].Get().(*Buffer)
+	b, _ := selectPool(classIndex, capacity).Get().(*Buffer)
 	if b == nil {
 		b = &Buffer{storage: make([]byte, capacity)}
 	}
@@ -60,8 +55,7 @@ func (b *Buffer) Release() {
 	}
 	b.Bytes, b.isReleased = nil, true
 	if b.storage != nil {
-		classIndex, _ := findClass(len(b.storage))
-		pools[classIndex].Put(b)
+		selectPool(findClass(len(b.storage))).Put(b)
 	}
 }
 

@@ -1,7 +1,9 @@
 package buffer
 
 import (
+	"runtime"
 	"testing"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 )
@@ -34,4 +36,19 @@ func TestReleaseTwicePanics(t *testing.T) {
 	b.Release()
 	require.Panics(t, b.Release)
 	require.NotPanics(t, (*Buffer)(nil).Release)
+}
+
+func TestLargeBuffersAreSharedAndCollected(t *testing.T) {
+	const size = maxPerProcessorBytes + 1
+	released := Get(size)
+	released.Release()
+	reused := make(chan *Buffer)
+	go func() { reused <- Get(size) }()
+	require.Same(t, released, <-reused)
+
+	reference := weak.Make(released)
+	released.Release()
+	runtime.GC()
+	require.Nil(t, reference.Value())
+	require.Len(t, Get(size).Bytes, size)
 }
