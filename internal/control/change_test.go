@@ -10,21 +10,24 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+// testBucketID is the first bucket that a test creates.
+const testBucketID = 1
+
 func (f *mapFixture) createBucket(request *protocol.CreateBucketRequest) error {
 	return f.commit(func(d *draft) error { return d.createBucket(request, 1) })
 }
 
-func (f *mapFixture) beginDeletion(bucketID uint32, knownEpoch uint64) (generation uint64) {
+func (f *mapFixture) beginDeletion(knownEpoch uint64) (generation uint64) {
 	require.NoError(f.t, f.commit(func(d *draft) (err error) {
-		generation, err = d.beginDeletion(&protocol.DeleteBucketRequest{BucketId: bucketID, KnownEpoch: knownEpoch})
+		generation, err = d.beginDeletion(&protocol.DeleteBucketRequest{BucketId: testBucketID, KnownEpoch: knownEpoch})
 		return err
 	}))
 	return generation
 }
 
-func (f *mapFixture) advanceDeletion(bucketID uint32, generation uint64, isRefused bool) {
+func (f *mapFixture) advanceDeletion(generation uint64, isRefused bool) {
 	require.NoError(f.t, f.commit(func(d *draft) error {
-		d.advanceDeletion(bucketID, generation, isRefused)
+		d.advanceDeletion(testBucketID, generation, isRefused)
 		return nil
 	}))
 }
@@ -51,7 +54,7 @@ func TestDuplicateCreationDoesNotRestoreDeletedBucket(t *testing.T) {
 	require.NoError(t, f.createBucket(accepted))
 	refused := &protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{2}, KnownEpoch: f.Epoch()}
 	requireCode(t, protocol.Code_BUCKET_EXISTS, f.createBucket(refused))
-	f.advanceDeletion(1, f.beginDeletion(1, 0), false)
+	f.advanceDeletion(f.beginDeletion(0), false)
 
 	require.NoError(t, f.createBucket(accepted))
 	requireCode(t, protocol.Code_BUCKET_EXISTS, f.createBucket(refused))
@@ -64,7 +67,7 @@ func TestDuplicateCreationDoesNotRestoreDeletedBucket(t *testing.T) {
 func TestWriteOnceBucketNameIsNeverReused(t *testing.T) {
 	f := newMapFixture(t)
 	require.NoError(t, f.createBucket(&protocol.CreateBucketRequest{Name: "runs", IsWriteOnce: true, RequestId: []byte{1}}))
-	f.advanceDeletion(1, f.beginDeletion(1, 0), false)
+	f.advanceDeletion(f.beginDeletion(0), false)
 	require.ErrorContains(t, f.createBucket(&protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{2}}), "write-once")
 }
 
@@ -72,21 +75,21 @@ func TestDeletionIgnoresResultsOfEarlierGenerations(t *testing.T) {
 	f := newMapFixture(t)
 	require.NoError(t, f.createBucket(&protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{1}}))
 	knownEpoch := f.Epoch()
-	sealGeneration := f.beginDeletion(1, knownEpoch)
-	require.Equal(t, sealGeneration, f.beginDeletion(1, knownEpoch))
+	sealGeneration := f.beginDeletion(knownEpoch)
+	require.Equal(t, sealGeneration, f.beginDeletion(knownEpoch))
 
-	f.advanceDeletion(1, sealGeneration, true)
-	f.advanceDeletion(1, sealGeneration, false)
+	f.advanceDeletion(sealGeneration, true)
+	f.advanceDeletion(sealGeneration, false)
 	require.True(t, f.Bucket(1).IsUnsealing)
-	f.advanceDeletion(1, sealGeneration+1, false)
+	f.advanceDeletion(sealGeneration+1, false)
 
-	f.beginDeletion(1, knownEpoch)
+	f.beginDeletion(knownEpoch)
 	require.False(t, isDeletionInProgress(f.Bucket(1)), "a duplicate of the refused request started another deletion")
 
-	require.Equal(t, sealGeneration+2, f.beginDeletion(1, f.Epoch()))
-	f.advanceDeletion(1, sealGeneration, false)
+	require.Equal(t, sealGeneration+2, f.beginDeletion(f.Epoch()))
+	f.advanceDeletion(sealGeneration, false)
 	require.False(t, f.Bucket(1).IsDeleted)
-	f.advanceDeletion(1, sealGeneration+2, false)
+	f.advanceDeletion(sealGeneration+2, false)
 	require.True(t, f.Bucket(1).IsDeleted)
 }
 

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -37,6 +38,9 @@ type nodeObservation struct {
 // plan makes the automatic changes that an observation calls for. It reads neither buckets nor keys.
 func (d *draft) plan(observed *observation) {
 	lostTimeout := max(d.Settings.RepairDelay(), downTimeout)
+	if d.isMostStorageSilent(observed) {
+		lostTimeout = math.MaxInt64
+	}
 	var candidates []*protocol.Node
 	for _, node := range d.Nodes {
 		updateNodeLiveness(node, observed.nodes[node.Id], lostTimeout)
@@ -51,6 +55,21 @@ func (d *draft) plan(observed *observation) {
 	}
 	newBalancer(d, candidates).balance(observed.groupReports)
 	d.finishDrains(observed.groupReports)
+}
+
+// isMostStorageSilent reports whether over half of the active storage servers, and more than m, have no fresh
+// heartbeat. The likely cause is a partition of this leader, and marking them lost would stop every write.
+func (d *draft) isMostStorageSilent(observed *observation) bool {
+	var activeCount, silentCount uint32
+	for _, node := range d.Nodes {
+		if node.Role == protocol.Role_ROLE_STORAGE && node.State == stateActive {
+			activeCount++
+			if observed.nodes[node.Id].heartbeat == nil {
+				silentCount++
+			}
+		}
+	}
+	return silentCount > max(activeCount/2, d.Settings.ParityFragmentCount)
 }
 
 // updateNodeLiveness needs a heartbeat to mark a node up: a grace period is not evidence that it returned.
