@@ -1,7 +1,6 @@
 package control
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -15,7 +14,8 @@ import (
 )
 
 // raftModel stands in for the groups' leaders. In each round, a group with a quorum takes one step toward the
-// map's members: it adds learners, promotes one, or, when all members are voters, removes another replica.
+// map's members: it adds the missing ones as learners or, when those run, replaces the voters jointly, as
+// multiraft does. Unlike multiraft, it does not check that the new voters have a quorum: the planner must.
 type raftModel struct {
 	*mapFixture
 	groups map[uint32]*modelGroup
@@ -65,21 +65,21 @@ func (m *raftModel) hasQuorum(groupID uint32) bool {
 
 func (m *raftModel) stepGroup(group *protocol.Group) {
 	state, members := m.groups[group.Id], listReplicaIDs(listMembers(group))
-	isNotMember := func(id uint64) bool { return !slices.Contains(members, id) }
-	state.epoch, state.learners = group.Epoch, slices.DeleteFunc(state.learners, isNotMember)
-	if ready := m.filterRunning(group.Id, state.learners); len(ready) > 0 {
-		state.voters = append(state.voters, ready[0])
-		state.learners = slices.DeleteFunc(state.learners, func(id uint64) bool { return id == ready[0] })
-		return
-	}
+	previousLearners := state.learners
+	state.learners = nil
+	isReady := true
 	for _, id := range members {
-		if !slices.Contains(state.voters, id) && !slices.Contains(state.learners, id) {
-			state.learners = append(state.learners, id)
+		if slices.Contains(state.voters, id) {
+			continue
+		}
+		state.learners = append(state.learners, id)
+		if !slices.Contains(previousLearners, id) {
+			isReady = false
 			m.addedCount++
 		}
 	}
-	if index := slices.IndexFunc(state.voters, isNotMember); index >= 0 && len(state.learners) == 0 {
-		state.voters = slices.Delete(state.voters, index, index+1)
+	if isReady && len(m.filterRunning(group.Id, state.learners)) == len(state.learners) {
+		state.epoch, state.voters, state.learners = group.Epoch, members, nil
 	}
 }
 
@@ -290,7 +290,7 @@ func TestBalancerConvergesAfterRandomFaults(t *testing.T) {
 		rackGenerator := rapid.SampledFrom([]string{"a", "b", "c"})
 		m := newRaftModel(t, settings, rapid.SliceOfN(rackGenerator, int(settings.ReplicaCount), 6).Draw(t, "racks")...)
 		for range rapid.IntRange(1, 30).Draw(t, "fault_count") {
-			node := rapid.SampledFrom(m.Nodes()).Draw(t, "node")
+			node := m.Node(rapid.Uint32Range(1, uint32(len(m.Nodes()))).Draw(t, "node_id"))
 			switch action := rapid.IntRange(0, 5).Draw(t, "action"); {
 			case node.State == stateRemoved:
 			case action == 0:
@@ -304,8 +304,8 @@ func TestBalancerConvergesAfterRandomFaults(t *testing.T) {
 			default:
 				delete(m.silences, node.Id)
 			}
-			for round := range rapid.IntRange(0, 8).Draw(t, "round_count") {
-				m.runRound(func() bool { return rapid.Bool().Draw(t, fmt.Sprint("step_", round)) })
+			for range rapid.IntRange(0, 8).Draw(t, "round_count") {
+				m.runRound(func() bool { return rapid.Bool().Draw(t, "should_step") })
 			}
 		}
 		clear(m.silences)
