@@ -43,3 +43,24 @@ Per metadata server, chosen and not tuned: 5,000 fragments a second for the cont
 or a disk's restart, and together with the other metadata servers eight rebuilds in flight per storage server. For
 10 billion objects of 11 fragments on 12 metadata servers, that is a continuous cycle of 21 days, and two days for the
 audit after every leader has changed. Audit progress is not replicated, so a new leader starts again.
+
+## Measurements
+
+Real processes from `cpstore dev --repair-delay 5s` on one shared 32-core machine (load average 77 to 113), 4+2 coding,
+12 shards. One storage server was killed. The time runs from `status` showing the lost disk to it showing no degraded
+stripe; `fsck` agreed each time.
+
+| Storage servers | Objects | `--repair-rate` | Rebuilt | Time |
+|---|---|---|---|---|
+| 8 | 800 of 1 MiB | 2 MiB/s | 156 MB, 153 MB | 9.3 s, 10.1 s |
+| 16 | 1,600 of 1 MiB | 2 MiB/s | 157 MB, 150 MB | 4.4 s, 4.4 s |
+| 8 | 16,000 of 64 KiB | 64 MiB/s | 8,278 fragments | 1.9 s (one run) |
+
+The low rate keeps the shared disk from being the limit, so the first two rows show that the work spreads over all
+survivors. Client latency during a repair was not measured.
+
+## Bug: a leader with a slow clock could not repair
+
+Found by reading. Repair attempts took their issue time from the leader's wall clock. With that clock more than
+`write_id_retention` behind, each attempt was below the horizon and the shard refused it. The issue time is now at
+least the horizon plus the retention period. `TestRepairProceedsUnderWrongLeaderClock` fails without that.

@@ -38,6 +38,8 @@ in-memory file system, 64 MiB memtable, batches of 32, Zipf keys (s = 1.1, 100,0
 | Lookup | 3.9 µs (one run) |
 | Verdict | 4.5 µs (one run) |
 | Reclamation, per commit | 4.9 µs (one run) |
+| One-byte lookup among 70,000 stripes | 26 µs (one run) |
+| Commit of 10,000 parts | 73 ms (one run), during which the shard applies nothing else |
 | Commit, first version | 23.7, 24.7, 24.2 µs |
 | Commit, with the set of recent IDs | 15.0, 16.3, 18.2 µs |
 
