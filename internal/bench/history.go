@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"sort"
+
+	"github.com/curlew-genomics/cpstore/internal/payload"
 )
 
 // unbounded is the end time of a write whose outcome is unknown.
@@ -25,15 +27,15 @@ type zone struct {
 	SwapCount int32
 }
 
-func newReadZone(content value, start, end int64) zone {
+func newReadZone(content payload.Value, start, end int64) zone {
 	return zone{KeyHash: content.KeyHash, Seed: content.Seed, EarliestEnd: end, LatestStart: start}
 }
 
-func newWriteZone(content value, start, end int64) zone {
+func newWriteZone(content payload.Value, start, end int64) zone {
 	return zone{KeyHash: content.KeyHash, Seed: content.Seed, EarliestEnd: end, LatestStart: start, WriteStart: start}
 }
 
-func newSwapZone(replaced value) zone {
+func newSwapZone(replaced payload.Value) zone {
 	return zone{KeyHash: replaced.KeyHash, Seed: replaced.Seed, EarliestEnd: unbounded, SwapCount: 1}
 }
 

@@ -10,6 +10,8 @@ import (
 	"github.com/anishathalye/porcupine"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/curlew-genomics/cpstore/internal/payload"
 )
 
 func countViolations(zones ...zone) (count int) {
@@ -40,7 +42,7 @@ func TestHistoryCheckAgreesWithPorcupine(t *testing.T) {
 			if index >= writeCount {
 				current, newZone = access{seed: rapid.Uint64Range(1, uint64(writeCount)).Draw(t, "seed")}, newReadZone
 			}
-			zones = append(zones, newZone(value{Seed: current.seed}, start, end))
+			zones = append(zones, newZone(payload.Value{Seed: current.seed}, start, end))
 			operations = append(operations, porcupine.Operation{Input: current, Call: start, Return: end})
 		}
 		require.Equal(t, porcupine.CheckOperations(register, operations), countViolations(zones...) == 0)
@@ -48,30 +50,30 @@ func TestHistoryCheckAgreesWithPorcupine(t *testing.T) {
 }
 
 func TestHistoryCheckFindsUncommittedReadsAndSecondWinners(t *testing.T) {
-	first := value{Seed: 1}
+	first := payload.Value{Seed: 1}
 	require.Equal(t, 1, countViolations(newReadZone(first, 1, 2)))
-	require.Zero(t, countViolations(newWriteZone(first, 1, unbounded), newWriteZone(value{Seed: 2}, 2, 3), newReadZone(first, 4, 5)))
+	require.Zero(t, countViolations(newWriteZone(first, 1, unbounded), newWriteZone(payload.Value{Seed: 2}, 2, 3), newReadZone(first, 4, 5)))
 	require.Zero(t, countViolations(newWriteZone(first, 1, 2), newSwapZone(first)))
 	require.Equal(t, 1, countViolations(newWriteZone(first, 1, 2), newSwapZone(first), newSwapZone(first)))
 }
 
 func TestVerifierDetectsEveryChange(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		content, err := io.ReadAll(newValue("key", rapid.Int64Range(headerSize+16, 3*pageSize).Draw(t, "size")).newReader())
+		content, err := io.ReadAll(payload.NewValue("key", rapid.Int64Range(payload.HeaderSize+16, 12<<10).Draw(t, "size")).NewReader())
 		require.NoError(t, err)
 		splitOffset := rapid.IntRange(0, len(content)-1).Draw(t, "splitOffset")
 		verify := func(key string, content []byte) error {
-			var check verifier
+			var check payload.Verifier
 			if _, err := io.Copy(&check, io.MultiReader(bytes.NewReader(content[:splitOffset]), bytes.NewReader(content[splitOffset:]))); err != nil {
 				return err
 			}
-			return check.checkComplete(key)
+			return check.CheckComplete(key)
 		}
 		require.NoError(t, verify("key", content))
-		require.ErrorIs(t, verify("other", content), errWrongContent)
-		require.ErrorIs(t, verify("key", content[:len(content)-1]), errWrongContent)
+		require.ErrorIs(t, verify("other", content), payload.ErrWrongContent)
+		require.ErrorIs(t, verify("key", content[:len(content)-1]), payload.ErrWrongContent)
 		content[rapid.IntRange(0, len(content)-1).Draw(t, "changedOffset")] ^= 1
-		require.ErrorIs(t, verify("key", content), errWrongContent)
+		require.ErrorIs(t, verify("key", content), payload.ErrWrongContent)
 	})
 }
 
@@ -80,7 +82,7 @@ func TestContentIsIncompressible(t *testing.T) {
 	var compressed bytes.Buffer
 	compressor, err := flate.NewWriter(&compressed, flate.BestCompression)
 	require.NoError(t, err)
-	_, err = io.Copy(compressor, newValue("key", size).newReader())
+	_, err = io.Copy(compressor, payload.NewValue("key", size).NewReader())
 	require.NoError(t, err)
 	require.NoError(t, compressor.Close())
 	require.GreaterOrEqual(t, compressed.Len(), size)

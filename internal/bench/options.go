@@ -15,6 +15,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/payload"
 )
 
 // Options describes one run. Rate and the counts are totals over all generators;
@@ -114,8 +115,8 @@ func (o *Options) Complete() error {
 		return fmt.Errorf("generator-index is %d, expected 0 to %d", o.GeneratorIndex, o.GeneratorCount-1)
 	case min(o.Concurrency, o.ClientCount) < o.GeneratorCount || max(o.Concurrency, o.ClientCount) > maxConcurrency:
 		return fmt.Errorf("concurrency (%d) and clients (%d) must be between the number of generators (%d) and %d", o.Concurrency, o.ClientCount, o.GeneratorCount, maxConcurrency)
-	case o.Size < headerSize || o.StreamSize != 0 && o.StreamSize < headerSize || max(o.Size, o.StreamSize) > client.MaxObjectBytes:
-		return fmt.Errorf("size and stream-size must be between %d and %d bytes", headerSize, int64(client.MaxObjectBytes))
+	case o.Size < payload.HeaderSize || o.StreamSize != 0 && o.StreamSize < payload.HeaderSize || max(o.Size, o.StreamSize) > client.MaxObjectBytes:
+		return fmt.Errorf("size and stream-size must be between %d and %d bytes", payload.HeaderSize, int64(client.MaxObjectBytes))
 	case o.GeneratorCount > 1 && o.Bucket == "":
 		return errors.New("several generators need a common --bucket")
 	case len(o.LateCommitDelays) > 0 && len(o.S3.Endpoints) > 0:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/payload"
 )
 
 // slowWriteThreshold selects the writes that may have been retried through a
@@ -54,10 +55,10 @@ func (w *worker) record(kind operationKind, byteCount int64, err error) {
 
 // put writes a new value and adds it to the history.
 func (w *worker) put(key string, size int64, condition client.Condition) error {
-	content, target := newValue(key, size), w.pickStore()
+	content, target := payload.NewValue(key, size), w.pickStore()
 	options := client.PutOptions{Condition: condition, Identity: client.Identity{WriteID: client.NewWriteID()}}
 	start := w.getTime()
-	written, err := target.put(w.ctx, key, content.newReader(), options)
+	written, err := target.put(w.ctx, key, content.NewReader(), options)
 	w.addWrite(content, start, err)
 	if _, isNative := target.(nativeStore); isNative && (errors.Is(err, client.ErrOutcomeUnknown) || w.getTime()-start > int64(slowWriteThreshold)) {
 		w.slowWrites = append(w.slowWrites, slowWrite{key: key, id: options.WriteID, version: written.IfVersion, err: err})
@@ -66,7 +67,7 @@ func (w *worker) put(key string, size int64, condition client.Condition) error {
 }
 
 // addWrite leaves a refused write out of the history, which makes any read of its value a violation.
-func (w *worker) addWrite(content value, start int64, err error) {
+func (w *worker) addWrite(content payload.Value, start int64, err error) {
 	margin := int64(w.ClockUncertainty)
 	switch {
 	case err == nil:
@@ -77,11 +78,11 @@ func (w *worker) addWrite(content value, start int64, err error) {
 }
 
 // get reads a key that must exist, verifies it and adds it to the history.
-func (w *worker) get(key string) (value, revision, error) { return w.getWithPause(key, 0) }
+func (w *worker) get(key string) (payload.Value, revision, error) { return w.getWithPause(key, 0) }
 
 // getWithPause is get for a reader that stops for pause after its first bytes.
-func (w *worker) getWithPause(key string, pause time.Duration) (value, revision, error) {
-	var check verifier
+func (w *worker) getWithPause(key string, pause time.Duration) (payload.Value, revision, error) {
+	var check payload.Verifier
 	var destination io.Writer = &check
 	if pause > 0 {
 		destination = &pausingWriter{destination: destination, pause: pause}
@@ -89,28 +90,28 @@ func (w *worker) getWithPause(key string, pause time.Duration) (value, revision,
 	start := w.getTime()
 	current, err := w.pickStore().get(w.ctx, key, nil, destination)
 	if err == nil {
-		err = check.checkComplete(key)
+		err = check.CheckComplete(key)
 	}
 	if err == nil {
 		margin := int64(w.ClockUncertainty)
-		w.zones = append(w.zones, newReadZone(check.value, start-margin, w.getTime()+margin))
+		w.zones = append(w.zones, newReadZone(check.Value(), start-margin, w.getTime()+margin))
 	}
-	return check.value, current, w.checkReadError(key, err)
+	return check.Value(), current, w.checkReadError(key, err)
 }
 
 // getRange reads and verifies a range of a key that holds content.
-func (w *worker) getRange(key string, content value, byteRange client.Range) error {
-	check := verifier{value: content, hasValue: true, offset: byteRange.Offset}
-	_, err := w.pickStore().get(w.ctx, key, &byteRange, &check)
-	if err == nil && check.offset != byteRange.Offset+byteRange.Length {
-		err = fmt.Errorf("%w: the range %+v ended at offset %d", errWrongContent, byteRange, check.offset)
+func (w *worker) getRange(key string, content payload.Value, byteRange client.Range) error {
+	check := payload.NewVerifier(content, byteRange.Offset)
+	_, err := w.pickStore().get(w.ctx, key, &byteRange, check)
+	if err == nil && check.Offset() != byteRange.Offset+byteRange.Length {
+		err = fmt.Errorf("%w: the range %+v ended at offset %d", payload.ErrWrongContent, byteRange, check.Offset())
 	}
 	return w.checkReadError(key, err)
 }
 
 // checkReadError reports the errors that break a promise about a key that must exist, and returns err.
 func (w *worker) checkReadError(key string, err error) error {
-	if errors.Is(err, errWrongContent) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrChecksumMismatch) {
+	if errors.Is(err, payload.ErrWrongContent) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrChecksumMismatch) {
 		w.reportViolation(fmt.Errorf("read %s: %w", key, err))
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/payload"
 )
 
 const (
@@ -77,15 +78,15 @@ func runRange(g *generator) error {
 	size := int64(g.Size)
 	keys := newKeySet("range/", g.KeyCount, size, size)
 	// Every generator derives a key's content from the key.
-	getValue := func(key string) value {
-		content := newValue(key, size)
+	getValue := func(key string) payload.Value {
+		content := payload.NewValue(key, size)
 		content.Seed = content.KeyHash
 		return content
 	}
 	g.announcePhase("writing the objects")
 	err := g.forEachOwnKey(keys.count, size, func(w *worker, index int) error {
 		key := keys.getKey(index)
-		_, err := w.pickStore().put(g.ctx, key, getValue(key).newReader(), client.PutOptions{})
+		_, err := w.pickStore().put(g.ctx, key, getValue(key).NewReader(), client.PutOptions{})
 		return err
 	})
 	if err != nil {

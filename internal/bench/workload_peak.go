@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/payload"
 )
 
 const (
@@ -113,7 +114,7 @@ func (t *traffic) put(w *worker, class sizeClass) {
 	}
 	switch draw := w.random.Float64(); {
 	case draw < abandonedFraction:
-		w.record(kindAbandonedPut, size, w.pickStore().abandon(w.ctx, key, newValue(key, size).newReader()))
+		w.record(kindAbandonedPut, size, w.pickStore().abandon(w.ctx, key, payload.NewValue(key, size).NewReader()))
 	case draw < abandonedFraction+lateCommitFraction && len(w.LateCommitDelays) > 0:
 		late := w.newWorker()
 		t.lateCommits.Go(func() { late.commitLate(size) })
@@ -155,7 +156,7 @@ func (*traffic) stat(w *worker, class sizeClass) {
 	key := class.pickKey()
 	size, err := w.pickStore().stat(w.ctx, key)
 	if err == nil && (size < class.minSize || size > class.maxSize) {
-		err = fmt.Errorf("%w: size is %d", errWrongContent, size)
+		err = fmt.Errorf("%w: size is %d", payload.ErrWrongContent, size)
 	}
 	w.record(kindStat, 0, w.checkReadError(key, err))
 }
@@ -192,8 +193,8 @@ func (*traffic) putAndDelete(w *worker, class sizeClass) {
 // be either readable or, if the commit was refused, absent.
 func (w *worker) commitLate(size int64) {
 	key := newUniqueKey("late/")
-	content, start := newValue(key, size), w.getTime()
-	staged, err := w.pickStore().(nativeStore).stage(w.ctx, key, content.newReader())
+	content, start := payload.NewValue(key, size), w.getTime()
+	staged, err := w.pickStore().(nativeStore).stage(w.ctx, key, content.NewReader())
 	if err == nil {
 		// The jitter spreads a delay that equals stage_timeout over both sides of the abort.
 		delay := w.LateCommitDelays[w.random.IntN(len(w.LateCommitDelays))]
