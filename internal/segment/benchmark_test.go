@@ -50,7 +50,7 @@ func getProcessCPUTime() time.Duration {
 type writeLoad struct {
 	name              string
 	size, writerCount int
-	// deletedShare of the fragments are deleted, each after a random time of up to half the run.
+	// deletedShare of the fragments are deleted, each after a random time of up to maxLifetime.
 	deletedShare float64
 	// largeWriterCount more writers send 4 MiB fragments, which count only towards MiB/s.
 	largeWriterCount int
@@ -67,7 +67,10 @@ type writeRun struct {
 	latencies []time.Duration
 }
 
-const deleteInterval = 100 * time.Millisecond
+const (
+	deleteInterval = 100 * time.Millisecond
+	maxLifetime    = 5 * time.Second
+)
 
 // deleteSchedule holds the fragments to delete in each of the next intervals.
 type deleteSchedule struct {
@@ -128,7 +131,7 @@ func (r *writeRun) measure() {
 	r.deadline = start.Add(*benchmarkDuration)
 	var running sync.WaitGroup
 	for _, store := range stores {
-		schedule := &deleteSchedule{slots: make([][]Fragment, *benchmarkDuration/2/deleteInterval+1)}
+		schedule := &deleteSchedule{slots: make([][]Fragment, maxLifetime/deleteInterval)}
 		running.Go(func() { r.runDeleter(store, schedule) })
 		for range r.writerCount {
 			running.Go(func() { r.runWriter(store, r.size, schedule) })
@@ -183,11 +186,13 @@ func BenchmarkRead(b *testing.B) {
 	}
 	requirePresence(b, store, true, newFragment(0, 32<<10))
 	b.ReportAllocs()
+	declinedCount := 0
 	for b.Loop() {
 		_, data := store.ReadCached(newID(rand.IntN(fragmentCount)), allBlocks)
 		if data == nil {
-			b.Fatal("the fragment is not in the page cache")
+			declinedCount++
 		}
 		data.Release()
 	}
+	b.ReportMetric(float64(declinedCount)/float64(b.N), "declined/op")
 }

@@ -89,7 +89,6 @@ func (x *index) beginCheckpoint() checkpoint {
 	}
 	clear(x.changedSegments)
 	x.frozen, x.recent, x.recentBytes, x.hasChanges = x.recent, entryMap{}, 0, false
-	x.checkpointCount++
 	return frozen
 }
 
@@ -101,6 +100,7 @@ func (x *index) writeCheckpoint(frozen checkpoint) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.frozen = nil
+	x.checkpointCount++
 	return nil
 }
 

@@ -48,7 +48,7 @@ type index struct {
 	// A lookup tries cache, recent, frozen and the database. recent holds the changes since
 	// the last checkpoint began, and frozen those that it is writing; deletes are zero entries.
 	cache, recent, frozen entryMap
-	// checkpointCount grows when a checkpoint begins.
+	// checkpointCount grows when a checkpoint has been written, and frozen is dropped.
 	checkpointCount uint64
 	state           checkpointState
 	hasChanges      bool
@@ -125,7 +125,7 @@ func (x *index) load(id protocol.FragmentID, shouldCache bool) (entry, error) {
 	if isKnown && shouldCache {
 		x.mutex.Lock()
 		defer x.mutex.Unlock()
-		// A change since the first check is still in memory unless a checkpoint began.
+		// A change since the first check is still in memory unless a checkpoint ended.
 		if _, hasChanged := x.getLocked(id); !hasChanged && checkpointCount == x.checkpointCount {
 			x.cacheLocked(id, found)
 		}
@@ -209,40 +209,52 @@ func (x *index) isRemovable(segmentID uint32) bool {
 	return segmentID < x.state.Position.getSegmentID() && x.segments[segmentID].fragmentCount == 0
 }
 
-// scan returns the IDs from start on, in order, and the start of the next page,
+// scan returns up to limit IDs from start on, in order, and the start of the next page,
 // which is nil after the last. Each fragment that exists throughout a pass is returned once.
 func (x *index) scan(start []byte, limit int) (ids []protocol.FragmentID, next []byte, err error) {
-	// Memory is read first: a checkpoint moves entries from there to the database.
-	isPresent := map[protocol.FragmentID]bool{}
+	for isMerged := false; !isMerged; {
+		x.mutex.RLock()
+		checkpointCount := x.checkpointCount
+		x.mutex.RUnlock()
+		ids, next = nil, nil
+		err = x.database.scan(append([]byte{fragmentKeyPrefix}, start...), []byte{fragmentKeyPrefix + 1}, func(key, _ []byte) (bool, error) {
+			if len(key) != 1+protocol.FragmentIDSize {
+				return false, newRowError(key)
+			}
+			if len(ids) == limit {
+				next = slices.Clone(key[1:])
+				return false, nil
+			}
+			ids = append(ids, protocol.FragmentID(key[1:]))
+			return true, nil
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+		ids, isMerged = x.mergeChanges(ids, start, next, checkpointCount)
+	}
+	slices.SortFunc(ids, func(a, b protocol.FragmentID) int { return bytes.Compare(a[:], b[:]) })
+	if ids = slices.Compact(ids); len(ids) > limit {
+		return slices.Clone(ids[:limit]), slices.Clone(ids[limit][:]), nil
+	}
+	return ids, next, nil
+}
+
+// mergeChanges applies the changes in [start, end) to IDs from the database; a nil end is unbounded.
+// It fails if a checkpoint has moved changes out of memory since checkpointCount.
+func (x *index) mergeChanges(ids []protocol.FragmentID, start, end []byte, checkpointCount uint64) ([]protocol.FragmentID, bool) {
 	x.mutex.RLock()
-	for _, entries := range [...]entryMap{x.frozen, x.recent} {
-		for id, value := range entries {
-			if bytes.Compare(id[:], start) >= 0 {
-				isPresent[id] = value.isPresent()
+	defer x.mutex.RUnlock()
+	for _, changes := range [...]entryMap{x.frozen, x.recent} {
+		ids = slices.DeleteFunc(ids, func(id protocol.FragmentID) bool {
+			value, hasChanged := changes[id]
+			return hasChanged && !value.isPresent()
+		})
+		for id, value := range changes {
+			if value.isPresent() && bytes.Compare(id[:], start) >= 0 && (end == nil || bytes.Compare(id[:], end) < 0) {
+				ids = append(ids, id)
 			}
 		}
 	}
-	x.mutex.RUnlock()
-	err = x.database.scan(append([]byte{fragmentKeyPrefix}, start...), []byte{fragmentKeyPrefix + 1}, func(key, _ []byte) (bool, error) {
-		if len(key) != 1+protocol.FragmentIDSize {
-			return false, newRowError(key)
-		}
-		if _, hasChanged := isPresent[protocol.FragmentID(key[1:])]; !hasChanged {
-			ids = append(ids, protocol.FragmentID(key[1:]))
-		}
-		return len(ids) <= limit, nil
-	})
-	if err != nil {
-		return nil, nil, err
-	}
-	for id := range isPresent {
-		if isPresent[id] {
-			ids = append(ids, id)
-		}
-	}
-	slices.SortFunc(ids, func(a, b protocol.FragmentID) int { return bytes.Compare(a[:], b[:]) })
-	if len(ids) > limit {
-		return slices.Clone(ids[:limit]), slices.Clone(ids[limit][:]), nil
-	}
-	return ids, nil, nil
+	return ids, checkpointCount == x.checkpointCount
 }

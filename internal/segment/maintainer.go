@@ -62,7 +62,8 @@ func (m *maintainer) run(committerDone <-chan struct{}) {
 		hasChanges, isUrgent, _ := s.index.getBacklog()
 		if isUrgent {
 			m.startCheckpoint()
-		} else if (hasChanges || len(m.log.numbers) > 0) && m.checkpointTimer == nil {
+		}
+		if (hasChanges || len(m.log.numbers) > 0) && m.checkpointTimer == nil {
 			m.checkpointTimer = time.After(checkpointDelay)
 		}
 		if len(m.garbage) > 0 && m.reclaimTimer == nil {

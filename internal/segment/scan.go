@@ -3,7 +3,6 @@ package segment
 import (
 	"errors"
 	"io"
-	"io/fs"
 	"math"
 
 	"github.com/curlew-genomics/cpstore/internal/buffer"
@@ -15,7 +14,7 @@ import (
 const searchPageCount = 16
 
 // ScanFragments returns up to limit IDs in order, from cursor on, and the cursor
-// of the next page. An empty cursor is the beginning, and the end.
+// of the next page. An empty cursor is the beginning, and the end. A page may be empty before the end.
 func (s *Store) ScanFragments(cursor []byte, limit int) (ids []protocol.FragmentID, next []byte, err error) {
 	return s.index.scan(cursor, limit)
 }
@@ -32,6 +31,7 @@ type WrittenFragment struct {
 
 // ListWritten returns the fragments that were written in [start, end) and still
 // exist. It stops at next once it has about limit of them. end must come from GetPosition.
+// It omits the fragments whose headers cannot be read; ScanFragments still returns them.
 func (s *Store) ListWritten(start, end Position, limit int) (fragments []WrittenFragment, next Position, err error) {
 	for segmentID := start.getSegmentID(); start < end; segmentID++ {
 		endPage := min(end, newPosition(segmentID, math.MaxUint32)).getPage()
@@ -49,9 +49,14 @@ func (s *Store) ListWritten(start, end Position, limit int) (fragments []Written
 				return true, err
 			})
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil && (s.Err() != nil || isOutOfDescriptors(err)) {
 			return nil, 0, err
 		}
+		// A bad sector must not hide every later segment.
+		if ignoreNotExist(err) != nil {
+			s.options.Logger.Warn("skipping the rest of an unreadable segment", "segment", segmentID, "error", err)
+		}
+		err = nil
 		if start = next; len(fragments) >= limit {
 			break
 		}

@@ -476,6 +476,26 @@ func TestFullDiskReadsDeletesAndRecovers(t *testing.T) {
 	}
 }
 
+func TestUnreadableSegmentAffectsOnlyItsFragments(t *testing.T) {
+	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		fragments := newFragments(2, 256<<10)
+		writeEach(t, store, fragments...)
+		badPath, _, _ := findPage(t, store, fragments[0])
+		memory.SetFaultHook(func(operation filesystem.Operation, path string) error {
+			if operation == filesystem.OperationRead && path == badPath {
+				return syscall.EIO
+			}
+			return nil
+		})
+		_, _, err := store.Read(fragments[0].ID, allBlocks)
+		requireCode(t, protocol.Code_CORRUPT, err)
+		written, _, err := store.ListWritten(0, store.GetPosition(), 10)
+		require.NoError(t, err)
+		require.Equal(t, []WrittenFragment{{fragments[1].ID, newPosition(2, 0)}}, written)
+		requirePresence(t, store, true, fragments[1])
+	})
+}
+
 func TestOpenSegmentsAreBounded(t *testing.T) {
 	options := newOptions(filesystem.NewMemory())
 	options.SegmentBytes = 1

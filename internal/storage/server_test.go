@@ -190,7 +190,7 @@ func TestAdmissionBoundsActiveAndQueuedRequests(t *testing.T) {
 		action := func() error {
 			started <- struct{}{}
 			<-ctx.Done()
-			return nil
+			return ctx.Err()
 		}
 		for range 3 {
 			go func() { _ = limit.reserveAndRun(ctx, action) }()
