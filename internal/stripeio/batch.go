@@ -36,9 +36,12 @@ type batch struct {
 	pool      *rpc.Pool
 	tracker   *tracker
 	startedAt time.Time
-	calls     []*call
-	wake      chan struct{}
-	timer     *time.Timer
+	// requestBytes is the payload size of each call, and hedgeDelay the age at which it counts as slow.
+	requestBytes int
+	hedgeDelay   time.Duration
+	calls        []*call
+	wake         chan struct{}
+	timer        *time.Timer
 
 	mutex     sync.Mutex
 	completed []*call
@@ -48,8 +51,9 @@ type batch struct {
 	isClosed     bool
 }
 
-func (b *batch) initialize(pool *rpc.Pool, tracker *tracker, callCount int) {
+func (b *batch) initialize(pool *rpc.Pool, tracker *tracker, callCount, requestBytes int) {
 	b.pool, b.tracker, b.startedAt = pool, tracker, time.Now()
+	b.requestBytes, b.hedgeDelay = requestBytes, tracker.getHedgeDelay(requestBytes)
 	b.calls, b.completed = make([]*call, 0, callCount), make([]*call, 0, callCount)
 	b.wake = make(chan struct{}, 1)
 }
@@ -123,11 +127,14 @@ func (b *batch) checkDeadline(ctx context.Context, timeout time.Duration) error 
 }
 
 // recordSuccess reports the latency of a finished operation, and the servers that lost against a hedge by a wide margin.
-func (b *batch) recordSuccess(requestBytes int) {
+func (b *batch) recordSuccess() {
 	var maxLatency time.Duration
 	for _, call := range b.calls {
 		if !call.isInFlight && call.err == nil {
 			maxLatency = max(maxLatency, call.latency)
+			if call.latency < b.hedgeDelay {
+				b.tracker.clearSuspect(call.nodeID, call.diskID)
+			}
 		}
 	}
 	for _, call := range b.calls {
@@ -135,7 +142,7 @@ func (b *batch) recordSuccess(requestBytes int) {
 			b.tracker.addSuspect(suspectKey{nodeID: call.nodeID})
 		}
 	}
-	b.tracker.recordSuccess(requestBytes, len(b.calls), maxLatency)
+	b.tracker.recordSuccess(b.requestBytes, len(b.calls), maxLatency)
 }
 
 // close cancels the calls in flight. Afterwards their request payloads may be reused.

@@ -39,7 +39,9 @@ type fixture struct {
 	latencies               [serverCount + 1]time.Duration
 	failures                [serverCount + 1]error
 	requestCount, readBytes int
-	reports                 []*protocol.ReportFragmentsRequest
+	// stallInterval, if set, makes every request with that spacing slow, on whichever server.
+	stallInterval int
+	reports       []*protocol.ReportFragmentsRequest
 }
 
 type copyID struct {
@@ -114,7 +116,12 @@ func (f *fixture) startServer(id uint32) {
 
 func (f *fixture) serveRequest(ctx context.Context, id uint32, serve func() error) (err error) {
 	var latency time.Duration
-	f.update(func() { f.requestCount, latency, err = f.requestCount+1, f.latencies[id], f.failures[id] })
+	f.update(func() {
+		f.requestCount, latency, err = f.requestCount+1, f.latencies[id], f.failures[id]
+		if f.stallInterval > 0 && f.requestCount%f.stallInterval == 0 {
+			latency = 100 * normalLatency
+		}
+	})
 	select {
 	case <-time.After(latency):
 	case <-ctx.Done():

@@ -33,8 +33,6 @@ type reading struct {
 	view                   *clustermap.View
 	stripe                 *protocol.Stripe
 	firstBlock, blockCount int
-	// size is the number of bytes in the blocks of one fragment.
-	size int
 	// blocks holds the verified blocks of each received fragment.
 	blocks                                      []*buffer.Buffer
 	required, started, received, failed, hedged fragmentSet
@@ -97,10 +95,9 @@ func ReleaseAll(buffers []*buffer.Buffer) {
 func (t *Transfer) readBlocks(ctx context.Context, stripe *protocol.Stripe, required fragmentSet, firstBlock, blockCount int) ([]*buffer.Buffer, error) {
 	r := &reading{
 		transfer: t, view: t.router.View(), stripe: stripe, required: required, firstBlock: firstBlock, blockCount: blockCount,
-		size:   min(blockCount*checksum.BlockSize, stripe.FragmentSize()-firstBlock*checksum.BlockSize),
 		blocks: make([]*buffer.Buffer, len(stripe.DiskIds)),
 	}
-	r.initialize(t.router.Pool(), &t.reads, required.getCount())
+	r.initialize(t.router.Pool(), &t.reads, required.getCount(), min(blockCount*checksum.BlockSize, stripe.FragmentSize()-firstBlock*checksum.BlockSize))
 	err := r.run(ctx)
 	r.close()
 	if err == nil && required&^r.received != 0 {
@@ -110,7 +107,7 @@ func (t *Transfer) readBlocks(ctx context.Context, stripe *protocol.Stripe, requ
 		ReleaseAll(r.blocks)
 		return nil, err
 	}
-	r.recordSuccess(r.size)
+	r.recordSuccess()
 	for index, blocks := range r.blocks {
 		if !required.has(index) {
 			blocks.Release()
@@ -123,7 +120,6 @@ func (t *Transfer) readBlocks(ctx context.Context, stripe *protocol.Stripe, requ
 // run returns nil once it has received the required fragments, or any k.
 func (r *reading) run(ctx context.Context) error {
 	dataCount := int(r.stripe.DataFragmentCount)
-	hedgeDelay := r.tracker.getHedgeDelay(r.size)
 	r.startFirstReads()
 	for {
 		awaitedCount := min((r.required &^ r.received).getCount(), dataCount-r.received.getCount())
@@ -136,11 +132,11 @@ func (r *reading) run(ctx context.Context) error {
 		if err := r.checkDeadline(ctx, r.transfer.Timeout); err != nil {
 			return fmt.Errorf("read fragments: %w", err)
 		}
-		r.hedgeStragglers(hedgeDelay)
+		r.hedgeStragglers()
 		if r.required&^r.started != 0 || r.required&(r.failed|r.hedged) != 0 {
 			r.startDecodingReads()
 		}
-		for _, completed := range r.wait(ctx, awaitedCount, min(hedgeDelay, maxRetryDelay)) {
+		for _, completed := range r.wait(ctx, awaitedCount, min(r.hedgeDelay, maxRetryDelay)) {
 			r.recordCall(completed)
 		}
 	}
@@ -179,17 +175,17 @@ func (r *reading) countExpected() int {
 }
 
 // hedgeStragglers stops counting on slow reads, so that other fragments are requested.
-func (r *reading) hedgeStragglers(hedgeDelay time.Duration) {
+func (r *reading) hedgeStragglers() {
 	for _, slow := range r.calls {
 		if !slow.isInFlight || slow.isHedged || r.started.getCount() == len(r.blocks) {
 			continue
 		}
 		age := time.Since(slow.startedAt)
-		if age < hedgeDelay {
+		if age < r.hedgeDelay {
 			continue
 		}
 		addedCount := max(int(r.stripe.DataFragmentCount)-r.countExpected(), 0) + 1
-		if isOverdue(age, hedgeDelay) || r.getHealth(slow.fragmentIndex) != healthy || r.tracker.acquireHedges(addedCount) {
+		if isOverdue(age, r.hedgeDelay) || r.getHealth(slow.fragmentIndex) != healthy || r.tracker.acquireHedges(addedCount) {
 			slow.isHedged = true
 			r.hedged |= 1 << slow.fragmentIndex
 		}
@@ -212,14 +208,14 @@ func (r *reading) startRead(fragmentIndex int) {
 			BlockCount: uint32(r.blockCount),
 		},
 		Response: &read.response,
-		IsBulk:   r.size > bulkBytes,
+		IsBulk:   r.requestBytes > bulkBytes,
 	})
 }
 
 func (r *reading) recordCall(read *call) {
 	data := read.payload.GetBytes()
-	if read.err == nil && len(data) != r.size {
-		read.err = protocol.Errorf(protocol.Code_CORRUPT, "reply has %d bytes, expected %d", len(data), r.size)
+	if read.err == nil && len(data) != r.requestBytes {
+		read.err = protocol.Errorf(protocol.Code_CORRUPT, "reply has %d bytes, expected %d", len(data), r.requestBytes)
 	}
 	if read.err == nil {
 		read.err = verifyBlocks(r.stripe, read.fragmentIndex, r.firstBlock, read.response.ChecksumTable, data)

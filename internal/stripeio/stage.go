@@ -65,12 +65,12 @@ func (t *Transfer) Stage(ctx context.Context, attemptID protocol.AttemptID, data
 		s.tables = checksum.AppendTable(s.tables, checksum.ComputeSeed(attemptID, index), fragment)
 		s.stripe.Checksums[index] = checksum.HashTable(s.getTable(index))
 	}
-	s.initialize(t.router.Pool(), &t.writes, len(fragments))
+	s.initialize(t.router.Pool(), &t.writes, len(fragments), len(fragments[0]))
 	defer s.close()
 	if err := s.run(ctx); err != nil {
 		return nil, fmt.Errorf("stage %d+%d fragments: %w", dataCount, parityCount, err)
 	}
-	s.recordSuccess(len(fragments[0]))
+	s.recordSuccess()
 	return s.stripe, nil
 }
 
@@ -83,9 +83,8 @@ func (s *staging) getTable(fragmentIndex int) []byte {
 }
 
 func (s *staging) run(ctx context.Context) error {
-	hedgeDelay := s.tracker.getHedgeDelay(len(s.fragments[0]))
 	for {
-		maxDelay := min(hedgeDelay, maxRetryDelay)
+		maxDelay := min(s.hedgeDelay, maxRetryDelay)
 		if !time.Now().Before(s.retryAt) {
 			if err := s.startUnassigned(); err != nil {
 				return s.addLastFailure(err)
@@ -106,7 +105,7 @@ func (s *staging) run(ctx context.Context) error {
 		if err := s.checkDeadline(ctx, s.transfer.Timeout); err != nil {
 			return s.addLastFailure(err)
 		}
-		s.hedgeStragglers(hedgeDelay)
+		s.hedgeStragglers()
 	}
 }
 
@@ -209,15 +208,15 @@ func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth heal
 
 // hedgeStragglers sends slow fragments to a second disk. While no fragment is
 // durable, the cause is more likely this client's link or general overload.
-func (s *staging) hedgeStragglers(hedgeDelay time.Duration) {
+func (s *staging) hedgeStragglers() {
 	durableCount := len(s.fragments) - s.missingCount
 	for _, slow := range s.calls {
 		age := time.Since(slow.startedAt)
-		if !slow.isInFlight || slow.isHedged || s.stripe.DiskIds[slow.fragmentIndex] != 0 || age < hedgeDelay || s.hedgeCount >= len(s.fragments) {
+		if !slow.isInFlight || slow.isHedged || s.stripe.DiskIds[slow.fragmentIndex] != 0 || age < s.hedgeDelay || s.hedgeCount >= len(s.fragments) {
 			continue
 		}
 		pickers := s.transfer.getPickers()
-		isFree := s.transfer.getHealth(pickers.view, s.tracker, slow.diskID) != healthy || durableCount > 0 && isOverdue(age, hedgeDelay)
+		isFree := s.transfer.getHealth(pickers.view, s.tracker, slow.diskID) != healthy || durableCount > 0 && isOverdue(age, s.hedgeDelay)
 		if !isFree && durableCount < s.missingCount {
 			continue
 		}

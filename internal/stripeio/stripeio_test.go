@@ -145,6 +145,32 @@ func TestUniformSlownessIsNotAmplified(t *testing.T) {
 	})
 }
 
+// Avoiding a server turns a read of one fragment into k reads.
+func TestOccasionalStallsAreNotAmplified(t *testing.T) {
+	runWithServers(t, func(f *fixture) {
+		var stripes []*protocol.Stripe
+		for range 40 {
+			stripe, _ := f.stageData(128 << 10)
+			stripes = append(stripes, stripe)
+		}
+		f.update(func() { f.stallInterval = 200 })
+		const readCount = 4000
+		requestCount := f.countRequests(func() {
+			var group sync.WaitGroup
+			for index := range readCount {
+				group.Go(func() {
+					_, err := f.tryRead(stripes[index%len(stripes)], 0, 100)
+					assert.NoError(f.t, err)
+				})
+				time.Sleep(time.Millisecond)
+			}
+			group.Wait()
+		})
+		f.t.Logf("%d requests for %d reads", requestCount, readCount)
+		require.Less(f.t, requestCount, readCount*120/100)
+	})
+}
+
 func TestStageBacksOffUnderOverload(t *testing.T) {
 	runWithServers(t, func(f *fixture) {
 		f.failAll(protocol.Code_OVERLOADED)

@@ -1,7 +1,6 @@
 package stripeio
 
 import (
-	"maps"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -23,9 +22,12 @@ const (
 	// Every requestsPerHedge requests pay for one hedged request, and at most maxHedgeBurst accumulate.
 	requestsPerHedge = 20
 	maxHedgeBurst    = 32
-	// A server whose hedged request took outlierFactor times as long as the others is avoided for suspectDuration.
-	outlierFactor   = 2
-	suspectDuration = time.Second
+	// A server whose hedged request took outlierFactor times as long as the others becomes a suspect.
+	outlierFactor      = 2
+	minSuspectDuration = 20 * time.Millisecond
+	maxSuspectDuration = 2 * time.Second
+	// suspicionRetention is how long an expired suspicion lengthens the next one.
+	suspicionRetention = time.Minute
 	// Size classes end at 64 KiB, 256 KiB, 1 MiB and 4 MiB.
 	sizeClassCount = 4
 )
@@ -33,8 +35,8 @@ const (
 // tracker decides when reads, or writes, are hedged, and which disks they avoid.
 type tracker struct {
 	minHedgeDelay time.Duration
-	// suspects maps to expiry times. It is replaced, never modified, and is nil before the first suspect.
-	suspects atomic.Pointer[map[suspectKey]time.Time]
+	// suspects holds a suspectMap, which is replaced and never modified.
+	suspects atomic.Value
 
 	mutex     sync.Mutex
 	latencies [sizeClassCount]struct{ mean, deviation time.Duration }
@@ -44,6 +46,13 @@ type tracker struct {
 
 // suspectKey has one field set.
 type suspectKey struct{ nodeID, diskID uint32 }
+
+type suspicion struct {
+	expiry   time.Time
+	duration time.Duration
+}
+
+type suspectMap map[suspectKey]suspicion
 
 func getSizeClass(size int) int { return min((bits.Len(uint(size-1)>>16)+1)/2, sizeClassCount-1) }
 
@@ -99,31 +108,48 @@ func (t *tracker) recordFailure(failed *call) {
 	}
 }
 
+// addSuspect starts a suspicion, twice as long as the previous one unless clearSuspect came in between.
 func (t *tracker) addSuspect(key suspectKey) {
-	now := time.Now()
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	suspects := map[suspectKey]time.Time{}
-	if previous := t.suspects.Load(); previous != nil {
-		if now.Before((*previous)[key]) {
-			return
+	t.updateSuspects(func(suspects suspectMap) {
+		if previous := suspects[key]; !time.Now().Before(previous.expiry) {
+			duration := min(max(2*previous.duration, minSuspectDuration), maxSuspectDuration)
+			suspects[key] = suspicion{time.Now().Add(duration), duration}
 		}
-		maps.Copy(suspects, *previous)
-		maps.DeleteFunc(suspects, func(_ suspectKey, expiry time.Time) bool { return !now.Before(expiry) })
+	})
+}
+
+// clearSuspect notes a prompt answer.
+func (t *tracker) clearSuspect(nodeID, diskID uint32) {
+	for _, key := range [...]suspectKey{{nodeID: nodeID}, {diskID: diskID}} {
+		if _, isPresent := t.getSuspects()[key]; isPresent {
+			t.updateSuspects(func(suspects suspectMap) { delete(suspects, key) })
+		}
 	}
-	suspects[key] = now.Add(suspectDuration)
-	t.suspects.Store(&suspects)
 }
 
 func (t *tracker) isSuspect(nodeID, diskID uint32) bool {
-	suspects := t.suspects.Load()
-	if suspects == nil {
-		return false
-	}
 	for _, key := range [...]suspectKey{{nodeID: nodeID}, {diskID: diskID}} {
-		if expiry, isPresent := (*suspects)[key]; isPresent && time.Until(expiry) > 0 {
+		if found, isPresent := t.getSuspects()[key]; isPresent && time.Until(found.expiry) > 0 {
 			return true
 		}
 	}
 	return false
+}
+
+func (t *tracker) getSuspects() suspectMap {
+	suspects, _ := t.suspects.Load().(suspectMap)
+	return suspects
+}
+
+func (t *tracker) updateSuspects(update func(suspectMap)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	suspects := suspectMap{}
+	for key, kept := range t.getSuspects() {
+		if time.Since(kept.expiry) < suspicionRetention {
+			suspects[key] = kept
+		}
+	}
+	update(suspects)
+	t.suspects.Store(suspects)
 }
