@@ -61,7 +61,7 @@ type Option func(*Client)
 // WithMemoryLimit bounds the memory that all transfers together use for
 // pipelining and read-ahead. Each transfer may use a few MiB besides, so none waits for another.
 func WithMemoryLimit(limitBytes int64) Option {
-	return func(c *Client) { c.memory.availableBytes.Store(limitBytes) }
+	return func(c *Client) { c.memory.setLimit(limitBytes) }
 }
 
 // WithLogger sets the destination of diagnostic messages, which are otherwise discarded.
@@ -75,7 +75,7 @@ func New(config Config, options ...Option) (*Client, error) {
 	if c.wallClock == nil {
 		c.wallClock = time.Now
 	}
-	c.memory.availableBytes.Store(DefaultMemoryLimit)
+	c.memory.setLimit(DefaultMemoryLimit)
 	for _, option := range options {
 		option(c)
 	}

@@ -8,14 +8,23 @@ const baseTransferBytes = 1 << 20
 
 // memoryBudget limits the buffers that transfers hold for speed. Nothing waits
 // for it: a transfer that is refused continues with less pipelining.
-type memoryBudget struct{ availableBytes atomic.Int64 }
+type memoryBudget struct {
+	limitBytes     int64
+	availableBytes atomic.Int64
+}
+
+func (b *memoryBudget) setLimit(limitBytes int64) {
+	b.limitBytes = limitBytes
+	b.availableBytes.Store(limitBytes)
+}
 
 // tryReserve grants at most half of what is available, so that the first
-// transfers, which may stall, leave some for those that follow.
-func (b *memoryBudget) tryReserve(byteCount int) bool {
+// transfers, which may stall, leave some for those that follow. A third of
+// the limit is kept for the only stripe of a put (isBase), which otherwise shrinks.
+func (b *memoryBudget) tryReserve(byteCount int, isBase bool) bool {
 	for {
 		available := b.availableBytes.Load()
-		if 2*int64(byteCount) > available {
+		if remaining := available - int64(byteCount); remaining < int64(byteCount) || !isBase && remaining < b.limitBytes/3 {
 			return false
 		}
 		if b.availableBytes.CompareAndSwap(available, available-int64(byteCount)) {

@@ -3,10 +3,10 @@ package client
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -14,6 +14,9 @@ import (
 const (
 	// maxPipelineBytes bounds the stripes that one upload holds, without their parity.
 	maxPipelineBytes = 96 << 20
+	// The pipeline starts with initialDepth stripes, and deepens while they take less than maxPromptStripeDuration.
+	initialDepth            = 3
+	maxPromptStripeDuration = 3 * time.Second
 	// maxStageCount bounds how often the same bytes are staged after ErrAttemptExpired.
 	maxStageCount = 3
 	// renewalsPerTimeout is the number of renewals of an upload within stage_timeout.
@@ -29,64 +32,79 @@ type partPipeline struct {
 	partID   []byte
 	source   *sourceReader
 	progress func(byteCount int64)
+
+	// durations receives one value from each stripe in flight when it ends. Its capacity bounds depth.
+	durations            chan time.Duration
+	inFlightCount, depth int
 }
 
 func (c *Client) newPartPipeline(t target, uploadID []byte, source *sourceReader, progress func(int64)) *partPipeline {
 	partID := protocol.NewUUIDv7(c.wallClock())
-	return &partPipeline{client: c, target: t, uploadID: uploadID, partID: partID[:], source: source, progress: progress}
+	return &partPipeline{
+		client: c, target: t, uploadID: uploadID, partID: partID[:], source: source, progress: progress,
+		durations: make(chan time.Duration, maxPipelineBytes/source.getFullStripeBytes()), depth: initialDepth,
+	}
 }
 
 // run consumes firstStripe, if it is set, and the rest of the source. It returns
 // the part, without its number, once every stripe is attached.
 func (p *partPipeline) run(parent context.Context, firstStripe stripeData) (*protocol.Part, error) {
-	ctx, cancel := context.WithCancel(parent)
-	var failureOnce sync.Once
-	var firstErr error
-	recordFailure := func(err error) {
-		if err != nil {
-			failureOnce.Do(func() { firstErr = err; cancel() })
-		}
-	}
-	var renewer sync.WaitGroup
-	renewer.Go(func() { recordFailure(p.renewUntilDone(ctx)) })
+	group, ctx := errgroup.WithContext(parent)
+	renewalContext, stopRenewals := context.WithCancel(ctx)
+	defer stopRenewals()
+	group.Go(func() error { return p.renewUntilDone(renewalContext) })
 
 	hasher := xxh3.New()
-	maxStripeCount := maxPipelineBytes / p.source.getFullStripeBytes()
-	finished, inFlightCount := make(chan struct{}, maxStripeCount), 0
 	for data := firstStripe; ; data = (stripeData{}) {
 		if data.Buffer == nil {
-			for isAllocated := false; !isAllocated; {
-				if inFlightCount < maxStripeCount && len(finished) == 0 {
-					data, isAllocated = p.source.allocateStripe(inFlightCount == 0)
-				}
-				if !isAllocated {
-					<-finished
-					inFlightCount--
-				}
-			}
+			data = p.allocateStripe()
 			if err := p.source.fillStripe(ctx, data, 0); err != nil {
-				recordFailure(err)
+				// This cancels the other stripes, unless a failure of theirs is the cause.
+				group.Go(func() error { return err })
 				break
 			}
 		}
 		_, _ = hasher.Write(data.Bytes) // It never fails.
-		inFlightCount++
-		go func(data stripeData) {
-			recordFailure(p.attachStripe(ctx, data))
-			p.source.releaseStripe(data)
-			finished <- struct{}{}
-		}(data)
+		p.startStripe(ctx, group, data)
 		if p.source.isAtEnd {
 			break
 		}
 	}
-	for range inFlightCount {
-		<-finished
+	for ; p.inFlightCount > 0; p.inFlightCount-- {
+		<-p.durations
 	}
-	cancel()
-	renewer.Wait()
+	stopRenewals()
 	checksum := hasher.Sum128().Bytes()
-	return &protocol.Part{PartId: p.partID, Size: uint64(p.source.offset), Checksum: checksum[:]}, replaceSentinel(firstErr, ErrInvalidPart, ErrAttemptExpired)
+	part := &protocol.Part{PartId: p.partID, Size: uint64(p.source.offset), Checksum: checksum[:]}
+	return part, replaceSentinel(group.Wait(), ErrInvalidPart, ErrAttemptExpired)
+}
+
+// allocateStripe waits until the pipeline has room for another stripe. The depth
+// shrinks on a slow link, where queued stripes would otherwise run into the timeout.
+func (p *partPipeline) allocateStripe() stripeData {
+	for {
+		if p.inFlightCount < p.depth && len(p.durations) == 0 {
+			if data, isAllocated := p.source.allocateStripe(p.inFlightCount == 0); isAllocated {
+				return data
+			}
+		}
+		if p.inFlightCount--; <-p.durations < maxPromptStripeDuration {
+			p.depth = min(p.depth+1, cap(p.durations))
+		} else {
+			p.depth = max(p.depth-1, 1)
+		}
+	}
+}
+
+func (p *partPipeline) startStripe(ctx context.Context, group *errgroup.Group, data stripeData) {
+	p.inFlightCount++
+	group.Go(func() error {
+		startedAt := time.Now()
+		err := p.attachStripe(ctx, data)
+		p.source.releaseStripe(data)
+		p.durations <- time.Since(startedAt)
+		return err
+	})
 }
 
 func (p *partPipeline) attachStripe(ctx context.Context, data stripeData) error {

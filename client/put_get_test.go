@@ -225,7 +225,7 @@ func TestStalledTransfersStarveNoOther(t *testing.T) {
 			require.NoError(t, err)
 		}
 		time.Sleep(time.Second)
-		require.Less(t, f.store.GetAvailableMemory(), int64(memoryLimit/4))
+		require.Less(t, f.store.GetAvailableMemory(), int64(memoryLimit/2))
 		require.GreaterOrEqual(t, f.store.GetAvailableMemory(), int64(0))
 		f.putData("other", data)
 		f.requireContent("other", data)

@@ -67,7 +67,7 @@ func (r *sourceReader) allocateStripe(isBase bool) (stripeData, bool) {
 		}
 		dataCount := int(r.settings.DataFragmentCount)
 		codedBytes := size / dataCount * (dataCount + int(r.settings.ParityFragmentCount))
-		if r.memory.tryReserve(codedBytes) {
+		if r.memory.tryReserve(codedBytes, isBase) {
 			return stripeData{Buffer: buffer.Get(size), offset: r.offset, reservedBytes: codedBytes}, true
 		}
 		// A further stripe in flight is not worth a smaller one, which costs metadata for as long as the object exists.

@@ -192,7 +192,7 @@ func (s *stream) startPrefetch(read plannedRead, awaitedCount int) bool {
 	started := &prefetch{done: make(chan struct{})}
 	// One read ahead of the consumer needs no reservation.
 	if len(s.prefetches) > awaitedCount {
-		if started.reservedBytes = read.extent.Length; !r.client.memory.tryReserve(started.reservedBytes) {
+		if started.reservedBytes = read.extent.Length; !r.client.memory.tryReserve(started.reservedBytes, false) {
 			return false
 		}
 	}

@@ -118,6 +118,20 @@ func (b *batch) wait(ctx context.Context, callCount int, maxDelay time.Duration)
 	return completed
 }
 
+// assessCall reports whether a call is a candidate for a hedge, and whether its disk is known to be slow or down.
+func (b *batch) assessCall(transfer *Transfer, view *clustermap.View, assessed *call) (isSlow, isUnhealthy bool) {
+	age := time.Since(assessed.startedAt)
+	if !assessed.isInFlight || assessed.isHedged || age < b.tracker.minHedgeDelay {
+		return false, false
+	}
+	health := transfer.getHealth(view, b.tracker, assessed.diskID)
+	return age >= b.hedgeDelay || health == down, health != healthy
+}
+
+func (b *batch) isOverdue(slow *call) bool {
+	return time.Since(slow.startedAt) >= max(minOverdueDelay, overdueFactor*b.hedgeDelay)
+}
+
 // checkDeadline returns an error once ctx has ended or, if it has no deadline, timeout has passed.
 func (b *batch) checkDeadline(ctx context.Context, timeout time.Duration) error {
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline && time.Since(b.startedAt) >= timeout {

@@ -7,7 +7,6 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"strings"
-	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/buffer"
 	"github.com/curlew-genomics/cpstore/internal/checksum"
@@ -136,7 +135,7 @@ func (r *reading) run(ctx context.Context) error {
 		if r.required&^r.started != 0 || r.required&(r.failed|r.hedged) != 0 {
 			r.startDecodingReads()
 		}
-		for _, completed := range r.wait(ctx, awaitedCount, min(r.hedgeDelay, maxRetryDelay)) {
+		for _, completed := range r.wait(ctx, awaitedCount, min(r.hedgeDelay, maxCheckInterval)) {
 			r.recordCall(completed)
 		}
 	}
@@ -177,15 +176,12 @@ func (r *reading) countExpected() int {
 // hedgeStragglers stops counting on slow reads, so that other fragments are requested.
 func (r *reading) hedgeStragglers() {
 	for _, slow := range r.calls {
-		if !slow.isInFlight || slow.isHedged || r.started.getCount() == len(r.blocks) {
-			continue
-		}
-		age := time.Since(slow.startedAt)
-		if age < r.hedgeDelay {
+		isSlow, isUnhealthy := r.assessCall(r.transfer, r.view, slow)
+		if !isSlow || r.started.getCount() == len(r.blocks) {
 			continue
 		}
 		addedCount := max(int(r.stripe.DataFragmentCount)-r.countExpected(), 0) + 1
-		if isOverdue(age, r.hedgeDelay) || r.getHealth(slow.fragmentIndex) != healthy || r.tracker.acquireHedges(addedCount) {
+		if isUnhealthy || r.isOverdue(slow) || r.tracker.acquireHedges(addedCount) {
 			slow.isHedged = true
 			r.hedged |= 1 << slow.fragmentIndex
 		}

@@ -84,7 +84,7 @@ func (s *staging) getTable(fragmentIndex int) []byte {
 
 func (s *staging) run(ctx context.Context) error {
 	for {
-		maxDelay := min(s.hedgeDelay, maxRetryDelay)
+		maxDelay := min(s.hedgeDelay, maxCheckInterval)
 		if !time.Now().Before(s.retryAt) {
 			if err := s.startUnassigned(); err != nil {
 				return s.addLastFailure(err)
@@ -211,12 +211,15 @@ func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth heal
 func (s *staging) hedgeStragglers() {
 	durableCount := len(s.fragments) - s.missingCount
 	for _, slow := range s.calls {
-		age := time.Since(slow.startedAt)
-		if !slow.isInFlight || slow.isHedged || s.stripe.DiskIds[slow.fragmentIndex] != 0 || age < s.hedgeDelay || s.hedgeCount >= len(s.fragments) {
+		if s.stripe.DiskIds[slow.fragmentIndex] != 0 || s.hedgeCount >= len(s.fragments) {
 			continue
 		}
 		pickers := s.transfer.getPickers()
-		isFree := s.transfer.getHealth(pickers.view, s.tracker, slow.diskID) != healthy || durableCount > 0 && isOverdue(age, s.hedgeDelay)
+		isSlow, isUnhealthy := s.assessCall(s.transfer, pickers.view, slow)
+		if !isSlow {
+			continue
+		}
+		isFree := isUnhealthy || durableCount > 0 && s.isOverdue(slow)
 		if !isFree && durableCount < s.missingCount {
 			continue
 		}

@@ -13,8 +13,10 @@ import (
 const (
 	minReadHedgeDelay  = 10 * time.Millisecond
 	minWriteHedgeDelay = 25 * time.Millisecond
-	// initialHedgeDelay applies until a size class has a latency sample.
+	// initialHedgeDelay applies until a size class has a latency sample. It doubles with each class.
 	initialHedgeDelay = 200 * time.Millisecond
+	// maxCheckInterval bounds how long a request waits for a server that has been found down.
+	maxCheckInterval = 100 * time.Millisecond
 	// A request is overdue after overdueFactor hedge delays and at least
 	// minOverdueDelay. It is then hedged regardless of the budget.
 	overdueFactor   = 4
@@ -63,13 +65,9 @@ func (t *tracker) getHedgeDelay(size int) time.Duration {
 	defer t.mutex.Unlock()
 	latency := t.latencies[getSizeClass(size)]
 	if latency.mean == 0 {
-		return initialHedgeDelay
+		return initialHedgeDelay << getSizeClass(size)
 	}
 	return max(t.minHedgeDelay, 2*latency.mean+4*latency.deviation)
-}
-
-func isOverdue(age, hedgeDelay time.Duration) bool {
-	return age >= max(minOverdueDelay, overdueFactor*hedgeDelay)
 }
 
 // recordSuccess notes the highest latency among the requestCount successful requests of one operation.
