@@ -8,13 +8,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-const (
-	// maxQueuedLookups bounds the confirmed lookups that await a worker, parked ones that were woken included.
-	maxQueuedLookups = maxWaiters + 32<<10
-	maxLookupWorkers = 64
-	// maxWaitTime caps wait_ms. The client then asks again.
-	maxWaitTime = time.Minute
-)
+// maxWaitTime caps wait_ms. The client then asks again.
+const maxWaitTime = time.Minute
 
 // lookup is a LOOKUP call. It moves from the read goroutine to the Raft host, to a worker and, if it has
 // to wait, to a waiterSet and back. Exactly one of them owns it at a time.
@@ -24,6 +19,8 @@ type lookup struct {
 	request   *protocol.LookupRequest
 	shard     *shardState
 	startTime time.Time
+	// next links the lookupQueue.
+	next *lookup
 }
 
 func (s *Server) handleLookup(call *rpc.Call, request *protocol.LookupRequest) {
@@ -39,23 +36,16 @@ func (l *lookup) confirmLeadership() { l.server.host.ConfirmRead(l.shard.id, l.e
 
 // enqueueIfConfirmed hands the lookup to the workers, since a database read may wait for the disk.
 func (l *lookup) enqueueIfConfirmed(err error) {
+	if err == nil {
+		err = l.server.lookupQueue.push(l)
+	}
 	if err != nil {
 		l.call.Fail(err)
-		return
-	}
-	select {
-	case l.server.lookupQueue <- l:
-	default:
-		l.call.Fail(protocol.Errorf(protocol.Code_OVERLOADED, "%d lookups are queued", maxQueuedLookups))
 	}
 }
 
-// runLookupWorker returns when it receives nil.
 func (s *Server) runLookupWorker() {
-	for l := range s.lookupQueue {
-		if l == nil {
-			return
-		}
+	for l := s.lookupQueue.pop(); l != nil; l = s.lookupQueue.pop() {
 		l.execute()
 	}
 }

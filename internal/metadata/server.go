@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,7 +83,7 @@ type Server struct {
 	workers sync.WaitGroup
 	// queryMutex orders the admission of queries against the wait for workers.
 	queryMutex      sync.Mutex
-	lookupQueue     chan *lookup
+	lookupQueue     lookupQueue
 	waiterCount     atomic.Int64
 	deleteSlots     *semaphore.Weighted
 	deletingDiskIDs sync.Map
@@ -97,9 +96,9 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 		transport:   raftTransport{router: options.Router, pool: options.Router.Pool().Fork()},
 		done:        make(chan struct{}),
 		shardsByID:  map[uint32]*shardState{},
-		lookupQueue: make(chan *lookup, maxQueuedLookups),
 		deleteSlots: semaphore.NewWeighted(maxConcurrentDeletes),
 	}
+	s.lookupQueue.wakeUp.L = &s.lookupQueue.mutex
 	var err error
 	s.member, err = membership.Open(membership.Options{
 		Node: options.Node, Directory: options.Directory, FS: options.FS,
@@ -157,9 +156,7 @@ func (s *Server) run() error {
 	})
 	defer s.repair.Close()
 
-	// More workers than processors, so that reads that wait for the disk leave others running.
-	lookupWorkerCount := min(4*runtime.GOMAXPROCS(0), maxLookupWorkers)
-	for range lookupWorkerCount {
+	for range maxLookupWorkers {
 		s.workers.Go(s.runLookupWorker)
 	}
 	s.workers.Go(s.runMaintenance)
@@ -174,9 +171,7 @@ func (s *Server) run() error {
 	s.queryMutex.Lock()
 	s.cancel()
 	s.queryMutex.Unlock()
-	for range lookupWorkerCount {
-		s.lookupQueue <- nil
-	}
+	s.lookupQueue.close()
 	s.workers.Wait()
 	return err
 }
@@ -260,9 +255,6 @@ func (s *Server) Close() error {
 		s.transport.pool.Close()
 		for _, state := range s.shards {
 			s.handleLeaderChange(state.id, false)
-		}
-		for len(s.lookupQueue) > 0 {
-			(<-s.lookupQueue).call.Fail(newStoppingError())
 		}
 	})
 	return s.closeErr
