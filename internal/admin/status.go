@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
@@ -24,10 +26,11 @@ type Status struct {
 	UnreadableStripeCount     uint64 `json:"unreadable_stripe_count"`
 	DownNodeCount             int    `json:"down_node_count"`
 
-	Capacity    Capacity     `json:"capacity"`
-	Repair      Repair       `json:"repair"`
-	Reclamation Reclamation  `json:"reclamation"`
-	Nodes       []NodeStatus `json:"nodes"`
+	Capacity    Capacity    `json:"capacity"`
+	Repair      Repair      `json:"repair"`
+	Reclamation Reclamation `json:"reclamation"`
+	// Nodes is sorted by role and name.
+	Nodes []NodeStatus `json:"nodes"`
 	// Details is the control leader's reply, from which the other fields are computed.
 	Details *protocol.ClusterStatus `json:"-"`
 }
@@ -146,6 +149,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 			ReplicaCount: replicaCounts[node.Id], LeaderCount: leaderCounts[node.Id], Disks: disks[node.Id],
 		})
 	}
+	slices.SortFunc(status.Nodes, func(a, b NodeStatus) int { return cmp.Or(cmp.Compare(a.Role, b.Role), CompareNames(a.Name, b.Name)) })
 	if sampleCount := len(details.History); sampleCount > 0 {
 		latest := details.History[sampleCount-1]
 		status.Repair.BytesPerSecond, status.Reclamation.BytesPerSecond = latest.RepairedBytesPerSecond, latest.ReclaimedBytesPerSecond
@@ -207,6 +211,9 @@ func ComputeUsedRatio(capacityBytes, freeBytes uint64) float64 {
 	}
 	return float64(capacityBytes-freeBytes) / float64(capacityBytes)
 }
+
+// CompareNames orders node or rack names so that "storage-9" precedes "storage-10".
+func CompareNames(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }
 
 // formatEnum turns "STATE_ACTIVE" into "active".
 func formatEnum(name string) string {

@@ -94,7 +94,7 @@ func buildPage(status *admin.Status, keys []*protocol.AccessKey) *page {
 	racks, servers := map[string]*rack{}, map[uint32]*server{}
 	for _, node := range status.Nodes {
 		// Steps of the golden angle keep successive hues far apart, for any number of servers.
-		entry := &server{NodeStatus: node, Condition: classifyNode(node), Hue: (210 + 137*len(p.Servers)) % 360}
+		entry := &server{NodeStatus: node, Condition: classifyNode(node), Hue: (73 + 137*int(node.ID)) % 360}
 		servers[node.ID] = entry
 		p.addProblems(*entry)
 		if node.Role != "storage" {
@@ -115,8 +115,7 @@ func buildPage(status *admin.Status, keys []*protocol.AccessKey) *page {
 		}
 		racks[rackName].Servers = append(racks[rackName].Servers, *entry)
 	}
-	for _, name := range slices.SortedFunc(maps.Keys(racks), compareNames) {
-		slices.SortFunc(racks[name].Servers, func(a, b server) int { return compareNames(a.Name, b.Name) })
+	for _, name := range slices.SortedFunc(maps.Keys(racks), admin.CompareNames) {
 		p.Racks = append(p.Racks, racks[name])
 	}
 	for _, group := range status.Details.Groups {
@@ -133,9 +132,6 @@ func buildPage(status *admin.Status, keys []*protocol.AccessKey) *page {
 	}
 	return p
 }
-
-// compareNames puts "storage-9" before "storage-10".
-func compareNames(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }
 
 func classifyNode(node admin.NodeStatus) string {
 	switch {
