@@ -58,7 +58,8 @@ type Repair struct {
 type Reclamation struct {
 	QueuedDeleteCount        uint64 `json:"queued_delete_count"`
 	UnconfirmedFragmentCount uint64 `json:"unconfirmed_fragment_count"`
-	// OldestUnconfirmedAgeSeconds bounds the age of the oldest unreclaimed aborted write, whose fragments stay unconfirmed until they are deleted.
+	// OldestUnconfirmedAgeSeconds bounds the age of the oldest unreclaimed aborted write, whose fragments stay unconfirmed
+	// until they are deleted. Stripes that were attached to an upload count in QueuedDeleteCount instead.
 	OldestUnconfirmedAgeSeconds float64 `json:"oldest_unconfirmed_age_seconds"`
 	// ReclaimedBytes counts from the start of each storage server's process.
 	ReclaimedBytes uint64  `json:"reclaimed_bytes"`

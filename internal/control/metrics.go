@@ -57,7 +57,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		{"max_disk_used_ratio", "Used share of the fullest active disk.", status.Capacity.MaxDiskUsedRatio},
 		{"queued_deletes", "Fragment deletes that no disk has acknowledged yet.", float64(status.Reclamation.QueuedDeleteCount)},
 		{"unconfirmed_fragments", "Stored fragments whose write is uncommitted, or aborted and not yet reclaimed.", float64(status.Reclamation.UnconfirmedFragmentCount)},
-		{"oldest_unconfirmed_fragment_age_seconds", "Upper bound on the age of the oldest unreclaimed aborted write on a reporting disk.", status.Reclamation.OldestUnconfirmedAgeSeconds},
+		{"oldest_unconfirmed_fragment_age_seconds", "Upper bound on the age of the oldest unreclaimed aborted write on a reporting disk, except stripes attached to an upload.", status.Reclamation.OldestUnconfirmedAgeSeconds},
 	} {
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("cpstore_cluster_"+gauge.name, gauge.help, nil, nil), prometheus.GaugeValue, gauge.value)
 	}

@@ -78,7 +78,10 @@ func buildPlot(title string, samples []*protocol.ActivitySample, base float64, f
 }
 
 func formatNumber(value float64) string {
-	return humanize.CommafWithDigits(value, max(0, 2-int(math.Log10(value+1))))
+	if value >= 10 {
+		return humanize.Comma(int64(math.Round(value)))
+	}
+	return humanize.FtoaWithDigits(value, 1)
 }
 
 func formatMicroseconds(value float64) string { return humanize.SIWithDigits(value/1e6, 1, "s") }
