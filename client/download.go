@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -10,6 +11,8 @@ import (
 	"path"
 	"path/filepath"
 	"syscall"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // DownloadOptions are the options of Download.
@@ -89,10 +92,17 @@ func createDirectoryAtomically(directory string, files []ManifestFile, writeFile
 	if err := writeFiles(root); err != nil {
 		return err
 	}
+	// Syncing many small files while others are still being created takes twice as long.
+	var syncs errgroup.Group
+	syncs.SetLimit(defaultRunConcurrency)
+	for _, file := range files {
+		syncs.Go(func() error { return syncAndClose(root.Open(file.Path)) })
+	}
 	for subdirectory := range subdirectories {
-		if err := syncAndClose(root.Open(subdirectory)); err != nil {
-			return err
-		}
+		syncs.Go(func() error { return syncAndClose(root.Open(subdirectory)) })
+	}
+	if err := syncs.Wait(); err != nil {
+		return err
 	}
 	// Unlike os.Rename, the system call replaces an empty directory.
 	if err := syscall.Rename(temporary, directory); err != nil {
@@ -124,9 +134,6 @@ func (c *Client) downloadFile(ctx context.Context, bucket, key string, root *os.
 	if err != nil {
 		return err
 	}
-	if _, err := reader.WriteTo(progressWriter{output, addBytes}); err != nil {
-		_ = output.Close()
-		return err
-	}
-	return syncAndClose(output, nil)
+	_, err = reader.WriteTo(progressWriter{output, addBytes})
+	return cmp.Or(err, output.Close())
 }
