@@ -100,9 +100,7 @@ func (c *Client) Stage(ctx context.Context, bucket, key string, source io.Reader
 		return nil, wrapError("put", bucket, key, staged.convertExpiry(ctx, err))
 	}
 	// A generated write ID is issued only now, so that a long upload does not age it.
-	if staged.write == nil {
-		staged.write = c.newWrite(options.Identity)
-	}
+	staged.write = c.newWrite(options.Identity)
 	return staged, nil
 }
 
@@ -131,30 +129,10 @@ func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, sour
 	s.size, s.checksum = int64(len(data.Bytes)), xxh3.Hash128(data.Bytes).Bytes()
 	if len(data.Bytes) <= int(reader.settings.InlineLimitBytes) {
 		s.inlineData = append(s.inlineData, data.Bytes...)
-	} else if err := s.probeCondition(ctx); err != nil {
-		return err
 	} else if s.stripe, err = s.client.stageStripe(ctx, s.target, data.Bytes); err != nil {
 		return err
 	}
 	reportProgress(s.options.Progress, len(data.Bytes))
-	return nil
-}
-
-// probeCondition proposes the commit without content, which records a failed
-// precondition before any fragment is written, and otherwise changes nothing.
-func (s *StagedObject) probeCondition(ctx context.Context) error {
-	if s.options.IfVersion == 0 {
-		return nil
-	}
-	object, err := s.buildObject(CommitOptions{})
-	if err != nil {
-		return err
-	}
-	s.write = s.client.newWrite(s.options.Identity)
-	commit := &protocol.Commit{Write: s.write, Condition: s.options.encode(), Object: object}
-	if _, err = s.client.commitObject(ctx, "put", s.target, commit); errors.Is(err, ErrPreconditionFailed) {
-		return err
-	}
 	return nil
 }
 
