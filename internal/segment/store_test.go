@@ -251,6 +251,7 @@ func TestFragmentIsNeverOverwritten(t *testing.T) {
 		requireFirstWins()
 		require.EqualValues(t, 2, store.GetStats().CommitCount)
 		time.Sleep(2 * checkpointDelay)
+		synctest.Wait()
 		clear(store.index.cache)
 		requireFirstWins()
 	})
@@ -350,6 +351,7 @@ func TestSlowPunchingDefersSmallGarbage(t *testing.T) {
 		}
 		time.Sleep(checkpointDelay - 15*reclaimDelay)
 		require.EqualValues(t, 1, punchCount.Load())
+		synctest.Wait()
 		require.EqualValues(t, 1, store.index.checkpointCount)
 
 		// The checkpoint kept the delete log, so a crash forgets none of the deferred garbage.

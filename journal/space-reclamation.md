@@ -1,0 +1,63 @@
+# Returning space: hole punching against compaction
+
+About 1% of fragments are scattered orphans, and their space must return within minutes. Overwrites and
+deletes can kill most of a segment. The method and the machine are those of `write-path.md`, at a load
+average of 24 to 120, so only alternated runs are comparable. In the `orphans` case 1% of the 32 KiB
+fragments are deleted, and in `churn` 90%, each after a random delay.
+
+## Punch every second, or only compact
+
+Compaction copied segments that were less than half live (commit e77a910; three runs of 4 s each).
+
+| Case | Policy | MiB/s | p99, ms | Allocated per stored byte | Written per data byte |
+|---|---|---|---|---|---|
+| No deletes | | 944–1,351 | 13–16 | 1.008 | 1.008 |
+| `orphans` | Punch | 1,266–1,398 | 11–13 | 1.009 | 1.008 |
+| `orphans` | Compact | 1,179–1,279 | 11–15 | 1.015–1.016 | 1.008 |
+| `churn` | Punch | 681–776 | 14–23 | 1.07–1.08 | 1.008 |
+| `churn` | Compact | 1,015–1,131 | 36–60 | 1.43–1.67 | 1.15–1.20 |
+
+Compaction never returns an orphan, so punching is required, and at 1% it costs nothing measurable.
+Under `churn` it took 40% of the write throughput. On tmpfs the two policies overlapped (3,357–4,762
+against 3,050–5,217 MiB/s).
+
+## A wrong guess: the file lock
+
+A punch holds the inode's lock, so the first suspect was punching the segment that is being written.
+Commit d2b382c seals it first (three runs of 7 s):
+
+| Variant | MiB/s | Time per punch, ms |
+|---|---|---|
+| Punch every second | 633–790 | 1.0–1.5 |
+| Seal first | 585–621 | 1.0–1.1 |
+| Seal first, every 4 s | 672–835 | 1.1–1.3 |
+
+A punch took a millisecond in sealed segments too, so the lock is not the cost. The likely one is the
+device: ext4 without a journal issues each discard synchronously. Only fewer holes help. The maintainer
+was also punching nearly all the time, so deletes waited behind it.
+
+## Chosen: punch within a time budget, defer the rest
+
+Commit c0c47e5. Garbage is punched after a second while that takes at most 2% of the time. Beyond that,
+small garbage waits for up to 45 s, so that holes merge or the segment empties. A segment that is then
+less than a quarter live is copied if its survivors are smaller than 96 KiB per hole. That figure is an
+estimate: about 7,000 holes a second displaced 600 MiB/s of writes.
+
+| `churn` | Policy | MiB/s | p99, ms | Allocated per stored byte | Written per data byte |
+|---|---|---|---|---|---|
+| 10 s, three runs | Punch every second | 466–622 | 24–40 | 1.03–1.04 | 1.008 |
+| 10 s, three runs | Budget | 878–916 | 22–28 | 2.8–3.2 | 1.008 |
+| 70 s, one run | Punch every second | 543 | 44 | 1.02 | 1.008 |
+| 70 s, one run | Budget | 693 | 62 | 3.3 | 1.062 |
+
+The short runs flatter the budget, because they end before the deferred work is due. The long ones
+include it, but ran once each and under different outside load. They flatter the old policy: its process
+needed over a minute more to finish, so it had probably fallen behind on deletes, and a fragment that is
+not yet deleted counts as stored.
+
+The price is up to 45 s of garbage, bounded by 1/16 of the free space per store, and a worse p99 while
+segments are copied. Delete logs are now kept until their garbage is reclaimed; otherwise each checkpoint
+would force all the deferred punching at once.
+
+Not measured: ext4 with a journal or without `discard`, XFS, and hard disks. The budget follows the
+observed cost of a punch, but the 96 KiB constant does not.
