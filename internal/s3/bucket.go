@@ -5,6 +5,7 @@ import (
 	"encoding/xml"
 	"errors"
 	"net/http"
+	"regexp"
 	"strings"
 
 	"github.com/curlew-genomics/cpstore/client"
@@ -16,6 +17,9 @@ const (
 	regionHeader       = "X-Amz-Bucket-Region"
 	maxBucketsPerReply = 10_000
 )
+
+// nonHostNamePattern matches the native bucket names that S3 forbids, because they cannot begin a host name.
+var nonHostNamePattern = regexp.MustCompile(`^\d+\.\d+\.\d+\.\d+$|\.\.|\.-|-\.`)
 
 type listBucketsResult struct {
 	XMLName xml.Name `xml:"ListAllMyBucketsResult"`
@@ -67,6 +71,9 @@ func (c *call) createBucket() error {
 	if errors.Is(err, client.ErrBucketNotFound) {
 		if err := c.authorize(clustermap.AllBuckets, clustermap.Write); err != nil {
 			return err
+		}
+		if nonHostNamePattern.MatchString(c.bucket) {
+			return apierror.InvalidBucketName.Errorf("the bucket name %q is an IP address, or has a dot next to a dot or a hyphen", c.bucket)
 		}
 		if err = c.Client.CreateBucket(c.ctx, c.bucket, client.BucketOptions{}); errors.Is(err, client.ErrBucketExists) {
 			// Either a concurrent call created it, or the name belongs to a deleted write-once bucket.

@@ -69,7 +69,7 @@ func (c *call) copyObject() error {
 		return err
 	}
 	info, err := c.storeCopy(options)
-	if isSourceChange(err) && options.IdempotencyKey != "" {
+	if options.Identity != (client.Identity{}) && isSourceUnusable(err) || isDerivedIDConflict(err, options.Identity) {
 		// An earlier try of this call may have committed before the source changed.
 		if recalled, isRecorded, recallErr := c.recallWrite(options.Identity, options.Condition); isRecorded || recallErr != nil {
 			info, err = recalled, recallErr
@@ -87,10 +87,8 @@ func (c *call) copyObject() error {
 	return c.writeXML(result)
 }
 
-// isSourceChange reports whether err can come from a source that differs from an earlier try's.
-func isSourceChange(err error) bool {
-	return errors.Is(err, client.ErrWriteIDConflict) || errors.Is(err, client.ErrNotFound) ||
-		errors.Is(err, client.ErrBucketNotFound) || errors.Is(err, apierror.PreconditionFailed)
+func isSourceUnusable(err error) bool {
+	return errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrBucketNotFound) || errors.Is(err, apierror.PreconditionFailed)
 }
 
 func (c *call) storeCopy(options client.PutOptions) (client.ObjectInfo, error) {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/s3/apierror"
@@ -146,7 +147,7 @@ func (c *call) selectPart(info *client.ObjectInfo) (selection, error) {
 
 // offerChecksum sends the checksum in systemMetadata, which is the object's or a part's, if the client asked for it.
 func (c *call) offerChecksum(info *client.ObjectInfo, systemMetadata map[string]string) {
-	if c.request.Header.Get("X-Amz-Checksum-Mode") == "ENABLED" {
+	if strings.EqualFold(c.request.Header.Get("X-Amz-Checksum-Mode"), "ENABLED") {
 		c.setChecksumHeaders(findChecksum(systemMetadata), getChecksumType(info.SystemMetadata))
 	}
 }

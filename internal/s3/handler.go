@@ -25,6 +25,9 @@ import (
 // DefaultRegion is the region that requests must be signed for when Options.Region is empty.
 const DefaultRegion = "us-east-1"
 
+// statusClientClosed keeps the requests that their clients gave up out of the count of server errors.
+const statusClientClosed = 499
+
 // Options configures a gateway. Client and Router are required.
 type Options struct {
 	// Client has the node credential, so the gateway enforces the callers' grants itself.
@@ -108,6 +111,9 @@ func (g *gateway) ServeHTTP(response http.ResponseWriter, request *http.Request)
 	isInterrupted := err != nil && c.status != 0
 	if err != nil {
 		c.reportError(err)
+		if !isInterrupted && c.ctx.Err() != nil {
+			c.status = statusClientClosed
+		}
 	}
 	g.requestCount.WithLabelValues(c.operation.name, strconv.Itoa(c.status)).Inc()
 	g.requestDuration.WithLabelValues(c.operation.name).Observe(time.Since(startTime).Seconds())

@@ -76,6 +76,12 @@ func convertAbsentKey(err error, condition client.Condition) error {
 	return err
 }
 
+// isDerivedIDConflict reports a conflict that comes from changed stored inputs. A conflict
+// under an explicit write ID may instead be the caller's reuse of that ID, so it is an error.
+func isDerivedIDConflict(err error, identity client.Identity) bool {
+	return identity.IdempotencyKey != "" && errors.Is(err, client.ErrWriteIDConflict)
+}
+
 // recallWrite returns the result of an earlier try of this write, whose inputs
 // may be gone or changed. isRecorded is false if there was none. If the version
 // has since been replaced, info holds only Version, WriteID and ModifiedAt.

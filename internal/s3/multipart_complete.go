@@ -57,7 +57,7 @@ func (c *call) completeUpload() error {
 	for tryCount := 1; errors.Is(err, client.ErrInvalidPart) && tryCount < maxCompletionTries; tryCount++ {
 		info, err = c.commitUpload(request, identity)
 	}
-	if identity.IdempotencyKey != "" && errors.Is(err, client.ErrWriteIDConflict) || errors.Is(err, client.ErrUploadNotFound) {
+	if isDerivedIDConflict(err, identity) || errors.Is(err, client.ErrUploadNotFound) {
 		if recalled, isRecorded, recallErr := c.recallWrite(identity, request.condition); isRecorded || recallErr != nil {
 			info, err = recalled, recallErr
 		}

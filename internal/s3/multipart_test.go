@@ -105,8 +105,8 @@ func TestOpenUploadOutlivesReclamation(t *testing.T) {
 func TestCopiesRangesIntoParts(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		source := generateBytes(minPartSize + 1000)
-		f.put("/runs/a%2Bb%3F", source)
-		upload, sourceHeader := f.createUpload("/runs/key"), "X-Amz-Copy-Source: /runs/a%2Bb%3F?versionId=null"
+		f.put("/runs/a%2Bb%20%3F", source)
+		upload, sourceHeader := f.createUpload("/runs/key"), "X-Amz-Copy-Source: /runs/a%2Bb+%3F?versionId=null"
 		f.put(upload+"&partNumber=1", nil, sourceHeader, "X-Amz-Copy-Source-If-Match: "+computeETag(source))
 		f.put(upload+"&partNumber=2", nil, sourceHeader, "X-Amz-Copy-Source-Range: bytes=10-19")
 		line := "PUT " + upload + "&partNumber=2"

@@ -110,6 +110,37 @@ func TestUnreadableDataIsAnError(t *testing.T) {
 	})
 }
 
+// countFinishedRequests reads the first gateway's request counter.
+func (f *fixture) countFinishedRequests(operation string) float64 {
+	families, err := f.cluster.GetNode("gateway-1").GetRunning().Metrics().Gather()
+	require.NoError(f, err)
+	count := 0.0
+	for _, family := range families {
+		for _, metric := range family.Metric {
+			if family.GetName() == "cpstore_gateway_requests_total" && metric.Label[0].GetValue() == operation {
+				count += metric.Counter.GetValue()
+			}
+		}
+	}
+	return count
+}
+
+func TestDownloadKeepsItsVersionAndEndsWhenAbandoned(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		content := generateBytes(17 << 20)
+		f.put("/runs/key", content)
+		slow, abandoned := f.dial().sendHeader("GET /runs/key", "Range: bytes=0-"), f.dial().sendHeader("GET /runs/key")
+		time.Sleep(time.Second)
+		f.put("/runs/key", []byte("newer"))
+		require.Zero(f, f.countFinishedRequests("GetObject"))
+
+		require.NoError(f, abandoned.Close())
+		time.Sleep(time.Millisecond)
+		require.Equal(f, 1.0, f.countFinishedRequests("GetObject"))
+		require.True(f, bytes.Equal(content, slow.receive().requireStatus(http.StatusPartialContent).body))
+	})
+}
+
 func TestListingsPageThroughAllShards(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		var expected []string

@@ -53,6 +53,9 @@ func TestRefusesInputPastLimits(t *testing.T) {
 		} {
 			f.dial().sendHeader(test.line, test.header, "Expect: 100-continue").receive().requireError(http.StatusBadRequest, test.code)
 		}
+		for _, name := range []string{"127.0.0.1", "a..b", "a-.b"} {
+			f.send("PUT /"+name, nil).requireError(http.StatusBadRequest, "InvalidBucketName")
+		}
 		f.send("PUT /runs/key", nil, "X-Amz-Meta-A: "+strings.Repeat("a", 8<<10)).requireError(http.StatusBadRequest, "MetadataTooLarge")
 		f.send("PUT /runs/key", nil, "X-Amz-Tagging: a&b&c&d&e&f&g&h&i&j&k").requireError(http.StatusBadRequest, "InvalidTag")
 		f.send("PUT /runs/key", nil, "Padding: "+strings.Repeat("a", 40<<10)).requireStatus(http.StatusRequestHeaderFieldsTooLarge)

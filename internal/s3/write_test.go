@@ -265,3 +265,34 @@ func TestDeleteObjectsReportsEachKey(t *testing.T) {
 		f.send("POST /unknown?delete", document).requireError(http.StatusNotFound, "NoSuchBucket")
 	})
 }
+
+func TestCopyDirectives(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		content, source := []byte("content"), "X-Amz-Copy-Source: runs/source"
+		f.put("/runs/source", content, "X-Amz-Meta-Lane: 1", "X-Amz-Tagging: qc=pass")
+		f.put("/runs/copy", nil, source, "X-Amz-Tagging-Directive: REPLACE")
+		header := f.requireContent("/runs/copy", content).header
+		require.Equal(f, []string{"1", ""}, []string{header.Get("X-Amz-Meta-Lane"), header.Get("X-Amz-Tagging-Count")})
+
+		f.send("PUT /runs/source", nil, source).requireError(http.StatusBadRequest, "InvalidRequest")
+		f.put("/runs/source", nil, source, "X-Amz-Metadata-Directive: REPLACE", "X-Amz-Meta-Lane: 2")
+		header = f.requireContent("/runs/source", content).header
+		require.Equal(f, []string{"2", "1"}, []string{header.Get("X-Amz-Meta-Lane"), header.Get("X-Amz-Tagging-Count")})
+	})
+}
+
+func TestMetadataChangeDoesNotRestoreOldContent(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f.put("/runs/key", generateBytes(64<<10))
+		// The copy looks up its source, and then waits for the fragments.
+		for _, node := range f.cluster.ListNodes(config.RoleStorage) {
+			f.cluster.Network.Block(node.Config.Name, "gateway-1")
+		}
+		copying := f.dial().sendHeader("PUT /runs/key", "X-Amz-Copy-Source: runs/key", "X-Amz-Metadata-Directive: REPLACE")
+		time.Sleep(100 * time.Millisecond)
+		f.viaGateway(1).put("/runs/key", []byte("newer"))
+		f.cluster.Network.Heal()
+		copying.receive().requireError(http.StatusPreconditionFailed, "PreconditionFailed")
+		f.requireContent("/runs/key", []byte("newer"))
+	})
+}

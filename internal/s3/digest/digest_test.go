@@ -3,6 +3,7 @@ package digest_test
 import (
 	"crypto/md5"
 	"crypto/sha256"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -76,5 +77,25 @@ func checkPipeline(t *testing.T, slots chan struct{}) {
 			require.Equal(t, md5.Sum(data[:size]), [md5.Size]byte(md5Hash.Sum(nil)))
 			require.Equal(t, sha256.Sum256(data[:size]), [sha256.Size]byte(sha256Hash.Sum(nil)))
 		}
+	}
+}
+
+// BenchmarkPipeline hashes an 8 MiB part as the AWS CLI's plain HTTP uploads require.
+func BenchmarkPipeline(b *testing.B) {
+	data := make([]byte, 8<<20)
+	for _, slotCount := range []int{0, 1} {
+		b.Run(fmt.Sprintf("slots=%d", slotCount), func(b *testing.B) {
+			b.SetBytes(int64(len(data)))
+			for b.Loop() {
+				pipeline := digest.Pipeline{Slots: make(chan struct{}, slotCount)}
+				pipeline.Add(md5.New())
+				pipeline.Add(digest.CRC64NVME.New())
+				pipeline.Add(sha256.New())
+				for piece := range slices.Chunk(data, 64<<10) {
+					pipeline.Write(piece)
+				}
+				pipeline.Close()
+			}
+		})
 	}
 }

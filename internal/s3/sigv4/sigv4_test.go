@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
@@ -210,4 +211,23 @@ func FuzzVerify(f *testing.F) {
 			}
 		}
 	})
+}
+
+func BenchmarkVerify(b *testing.B) {
+	request := newRequest("/bucket/run/1/reads.bam", nil, http.Header{})
+	signWithSDK(b, request)
+	for _, isCached := range []bool{false, true} {
+		b.Run(fmt.Sprintf("cached=%t", isCached), func(b *testing.B) {
+			verifier := sigv4.NewVerifier(region)
+			for b.Loop() {
+				if !isCached {
+					verifier = sigv4.NewVerifier(region)
+				}
+				authorization, err := sigv4.Parse(request, nil)
+				require.NoError(b, err)
+				_, err = verifier.Verify(request, nil, authorization, credentials.SecretAccessKey, signedAt)
+				require.NoError(b, err)
+			}
+		})
+	}
 }
