@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -32,6 +34,10 @@ func formatStatus(status *admin.Status) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tADDRESS\tRACK\tSTATE\tDETAILS")
+	// Comparing lengths first puts storage-9 before storage-10.
+	slices.SortFunc(status.Nodes, func(a, b admin.NodeStatus) int {
+		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
 	for _, node := range status.Nodes {
 		state, details := node.State, ""
 		if node.IsDown {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"crypto/subtle"
 	"crypto/tls"
 	"log/slog"
 	"net"
@@ -12,6 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/net/netutil"
+
+	"github.com/curlew-genomics/cpstore/internal/statuspage"
 )
 
 const (
@@ -43,7 +44,8 @@ func (n *Node) serveHTTP() error {
 	routes.Handle("GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
 	routes.Handle("GET /healthz", newCheckHandler(func() bool { return n.ctx.Err() == nil }))
 	routes.Handle("GET /readyz", newCheckHandler(n.IsReady))
-	routes.Handle("GET /debug/", n.requireAdmin(adminRoutes))
+	routes.Handle("GET /debug/", statuspage.RequireAdmin(n.router, adminRoutes))
+	routes.Handle("GET /{$}", statuspage.NewHandler(n.router))
 
 	server := &http.Server{
 		Handler: routes, ReadTimeout: httpReadTimeout, WriteTimeout: httpWriteTimeout, MaxHeaderBytes: httpMaxHeaderBytes,
@@ -72,15 +74,3 @@ func newCheckHandler(isPassing func() bool) http.Handler {
 	})
 }
 
-// requireAdmin admits HTTP Basic requests whose user and password are an admin key's ID and secret.
-func (n *Node) requireAdmin(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		keyID, secret, _ := request.BasicAuth()
-		if !n.isAdmin(keyID) || subtle.ConstantTimeCompare([]byte(secret), []byte(n.router.View().Key(keyID).GetSecret())) != 1 {
-			writer.Header().Set("WWW-Authenticate", `Basic realm="cpstore"`)
-			http.Error(writer, "an admin access key and its secret are required", http.StatusUnauthorized)
-			return
-		}
-		next.ServeHTTP(writer, request)
-	})
-}

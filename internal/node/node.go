@@ -174,7 +174,7 @@ func (n *Node) connect() (err error) {
 	}
 	n.onClose(n.router.Close)
 	n.server = rpc.NewServer(rpc.ServerOptions{
-		ClusterID: n.config.ClusterID, TLS: n.tlsConfig, GetSecrets: n.getSecrets, IsAdmin: n.isAdmin, Logger: logger, Registerer: n.registry,
+		ClusterID: n.config.ClusterID, TLS: n.tlsConfig, GetSecrets: n.getSecrets, IsAdmin: n.router.IsAdmin, Logger: logger, Registerer: n.registry,
 	})
 	n.onClose(n.server.Close)
 	n.agent, err = agent.Open(agent.Options{
@@ -189,11 +189,6 @@ func (n *Node) getSecrets(ctx context.Context, keyID string) ([]string, error) {
 		return n.config.NodeSecrets, nil
 	}
 	return n.router.GetSecrets(ctx, keyID)
-}
-
-func (n *Node) isAdmin(keyID string) bool {
-	view := n.router.View()
-	return view != nil && view.Key(keyID).GetIsAdmin() && !view.Key(keyID).GetIsRevoked()
 }
 
 // serveRPC starts the native listener. The role must have registered its handlers.
