@@ -180,6 +180,7 @@ func TestDelayedConfirmationConfirmsNoLaterRead(t *testing.T) {
 			}})
 			require.NoError(t, c.read(c.getHost(1), 0))
 			time.Sleep(tickInterval)
+			require.Len(t, responses, 2)
 			if c.heal(); shouldRestart {
 				c.crash(1)
 				c.restart(1) // Its round IDs start again.
@@ -188,7 +189,7 @@ func TestDelayedConfirmationConfirmsNoLaterRead(t *testing.T) {
 			c.isolate(1)
 			c.waitForLeaders(1)
 			c.commitEntries(1, 10)
-			completed := make(chan error)
+			completed := make(chan error, 1)
 			go func() { completed <- c.read(c.getHost(1), 0) }()
 			synctest.Wait()
 			require.NoError(t, c.getHost(1).Receive(<-responses))

@@ -2,8 +2,18 @@ package multiraft
 
 import (
 	"sync"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/multiraft/raftlog"
+)
+
+// A busy host collects proposals for a short window, because system calls and
+// wake-ups per iteration cost more than the entries. See journal/raft-event-loop.md.
+const (
+	proposalWindow = time.Millisecond
+	// windowMinPendingCount proposals in progress make a host busy.
+	windowMinPendingCount = 8
+	windowProposalCount   = 64
 )
 
 // events is the work of one iteration of the event loop.
@@ -22,6 +32,9 @@ type inbox struct {
 	events   events
 	isClosed bool
 	wake     chan struct{}
+	// While isWindowOpen, proposals stay in events until there are windowProposalCount.
+	isWindowOpen bool
+	windowTimer  *time.Timer
 }
 
 // add calls update unless the event loop has stopped, and returns whether it did.
@@ -40,6 +53,32 @@ func (i *inbox) add(shouldWake bool, update func(*events)) bool {
 
 func (i *inbox) addCommand(command func()) {
 	i.add(true, func(e *events) { e.commands = append(e.commands, command) })
+}
+
+func (i *inbox) addProposal(p proposal) bool {
+	shouldWake := false
+	isOpen := i.add(false, func(e *events) {
+		e.proposals = append(e.proposals, p)
+		shouldWake = !i.isHoldingProposals()
+	})
+	if shouldWake {
+		notify(i.wake)
+	}
+	return isOpen
+}
+
+func (i *inbox) isHoldingProposals() bool {
+	return i.isWindowOpen && len(i.events.proposals) < windowProposalCount
+}
+
+// openWindow holds the proposals that arrive during the next proposalWindow.
+func (i *inbox) openWindow() {
+	i.add(false, func(*events) { i.isWindowOpen = true })
+	if i.windowTimer == nil {
+		i.windowTimer = time.AfterFunc(proposalWindow, func() { i.add(true, func(*events) { i.isWindowOpen = false }) })
+	} else {
+		i.windowTimer.Reset(proposalWindow)
+	}
 }
 
 func (i *inbox) addMessages(messages []*incomingMessage, size int) (isAccepted bool) {
@@ -61,6 +100,9 @@ func (i *inbox) swap(processed *events, shouldClose bool) {
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
+	if i.isHoldingProposals() && !shouldClose {
+		empty.proposals, i.events.proposals = i.events.proposals, empty.proposals
+	}
 	*processed, i.events, i.isClosed = i.events, empty, shouldClose
 }
 

@@ -81,6 +81,9 @@ func (l *eventLoop) runUntilStopped() (err error) {
 
 func (l *eventLoop) processEvents() {
 	l.host.inbox.swap(&l.events, false)
+	if len(l.events.proposals) > 0 && l.host.pendingProposalCount.Load() >= windowMinPendingCount {
+		l.host.inbox.openWindow()
+	}
 	for _, p := range l.events.proposals {
 		p.group.queuedProposals = append(p.group.queuedProposals, p)
 		l.markDirty(p.group)

@@ -39,7 +39,7 @@ func (h *Host) Propose(groupID uint32, data []byte, done func(result any, err er
 	count, totalBytes := h.pendingProposalCount.Add(1), h.pendingProposalBytes.Add(int64(len(data)))
 	if count > maxPendingProposalCount || totalBytes > maxPendingProposalBytes {
 		h.completeProposal(p, nil, errTooManyProposals)
-	} else if !h.inbox.add(true, func(e *events) { e.proposals = append(e.proposals, p) }) {
+	} else if !h.inbox.addProposal(p) {
 		h.completeProposal(p, nil, errStopped)
 	}
 }
