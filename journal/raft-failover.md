@@ -1,0 +1,41 @@
+# Failover
+
+A dead leader host must be replaced in all its groups within 700 ms, without spurious elections and without much idle
+traffic. With Raft's own timers that means a heartbeat per group about every 50 ms: 20,000 messages/s for 257 idle groups
+on three servers (calculated, not built), and a random timeout whose split votes cost a second timeout.
+
+## Design
+
+Liveness is per peer: one batch every 50 ms, and 400 ms of silence marks a peer as down. Followers of that peer call
+`ForgetLeader` and campaign in an order that rotates with the group ID, 100 ms apart. Raft's own timers run ten times
+slower as a fallback. Three idle hosts with 256 groups each used 0.05 cores together (one run).
+
+- Timers count event loop ticks, so a paused or starved host suspects nobody when it resumes. Pre-votes stop a host that
+  is wrong on its own.
+- A batch counts as a sign of life only if its sender hears the receiver. That turns a one-way partition into a failover,
+  after two timeouts instead of one.
+- A new incarnation in a batch reveals a restart that was shorter than the timeout.
+- A leader whose log write hangs for 1.5 s transfers its groups. A transfer needs no disk on the old leader. If every
+  disk hangs, nobody accepts, and nothing changes.
+- A candidate does not campaign again while its vote is unsynced, and its delay doubles, so slow disks cannot livelock it.
+
+`TestFailover` measures simulated time until all 64 groups have applied an entry under a new leader, with 1 ms of network
+delay and followers whose logs differ. The figures are from five runs; real disks add two or three fsyncs.
+
+| Fault | 3 voters | 5 voters |
+|---|---|---|
+| crash or partition; one-way partition, after the leader's own 400 ms | 395 to 460 ms | 410 to 550 ms |
+| crash and immediate restart | 15 to 50 ms | 140 to 255 ms |
+
+## What failed
+
+- **Split votes with five voters.** At first, any replica that refused a pre-vote because its log was longer campaigned at
+  once. With five voters two did so together, and failover took 770 to 815 ms. The shortcut now applies only to three voters.
+- **Edge-triggered suspicion** (found by reading). A follower forgot its leader only at the tick when the peer went
+  silent. In a one-way partition the leader's next append restored it for good. The check now repeats at every tick.
+
+## Votes wait for the candidate's fsync
+
+With asynchronous storage writes, Raft sends `MsgVote` before the candidate's term is durable, and two other votes elect
+it. After a crash it could win the same term again and write different entries under one term and index. The request is
+held until the fsync, which costs one fsync per election.
