@@ -44,3 +44,6 @@ added server and gets new replica IDs.
 
 Three metadata and six storage processes with 256 shards were ready 0.49 s and 0.63 s after the first was started
 (two runs of `test/metadataload`, 32 shared cores). All first replicas are created with one fsync.
+
+An emptied server of a nearly empty cluster with 256 shards was a caught-up voter in all 257 groups between 4 and 6 s after
+its start (one run, real processes).

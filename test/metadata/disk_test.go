@@ -143,3 +143,20 @@ func TestRollbackIsDetectedAfterCoVotersWereEmptied(t *testing.T) {
 		f.requireContents()
 	})
 }
+
+func TestFiveReplicasSurviveTwoDamagedServers(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.MetadataCount, options.Settings.ReplicaCount = 5, 5 }
+	runSimulation(t, configure, func(_ *testing.T, f *fixture) {
+		nodes := f.listMetadataNodes()
+		emptiedStoreID, oldStoreID, oldDisk := f.getStoreID(nodes[0]), f.getStoreID(nodes[1]), nodes[1].GetFileSystem().Clone()
+		f.putObjects()
+		nodes[0].ReplaceDisk(filesystem.NewMemory())
+		nodes[1].ReplaceDisk(oldDisk)
+		f.startNodes(nodes[:2]...)
+		f.waitForNewStore(nodes[0], emptiedStoreID)
+		f.waitForNewStore(nodes[1], oldStoreID)
+		nodes[2].PowerOff()
+		nodes[3].PowerOff()
+		f.requireContents()
+	})
+}

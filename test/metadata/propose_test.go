@@ -173,3 +173,18 @@ func TestRetriedCommitGetsItsOutcomeAfterTheMapChanged(t *testing.T) {
 		requireCode(t, protocol.Code_INVALID_ARGUMENT, err)
 	})
 }
+
+func TestNodesCannotProposeLeaderOperations(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		clientConfig := f.NewClientConfig("other-node")
+		clientConfig.AccessKey, clientConfig.SecretKey = protocol.NodeKeyID, f.listMetadataNodes()[0].Config.NodeSecrets[0]
+		router, err := clientConfig.NewRouter(nil)
+		require.NoError(t, err)
+		defer router.Close()
+		_, err = f.proposeCommand(router, &protocol.Command{Operation: &protocol.Command_AbortAttempts{AbortAttempts: &protocol.AbortAttempts{}}})
+		require.NoError(t, err)
+		tick := &protocol.Tick{ElapsedMs: 1000, ReadLeaseMs: 1, StageTimeoutMs: 1, MultipartTimeoutMs: 1, WriteIdRetentionMs: 1}
+		_, err = f.proposeCommand(router, &protocol.Command{Operation: &protocol.Command_Tick{Tick: tick}})
+		requireCode(t, protocol.Code_PERMISSION_DENIED, err)
+	})
+}
