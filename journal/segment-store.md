@@ -32,6 +32,10 @@ consults only the in-memory entries and hands anything else to a bounded set of 
 allocation. It failed once because it assumed that `RWF_NOWAIT` always serves cached data. The kernel
 can decline; the server already fell back.
 
+`BenchmarkIndexLookup` (10.5 million entries on tmpfs, one run): 58 bytes of index per fragment, 24 µs
+for a lookup that misses the entry cache, and a peak RSS of 256 MiB while entries were added at about
+500,000 a second. A larger index was not measured.
+
 An idle storage process of the development cluster had 6 MiB of anonymous memory, 532 KiB on disk and
 0.8 ms of CPU per second, heartbeats included.
 

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 var (
@@ -195,4 +196,35 @@ func BenchmarkRead(b *testing.B) {
 		data.Release()
 	}
 	b.ReportMetric(float64(declinedCount)/float64(b.N), "declined/op")
+}
+
+// BenchmarkIndexLookup reads random entries of an index that is far larger than its caches.
+func BenchmarkIndexLookup(b *testing.B) {
+	const entryCount = 160 * checkpointEntryCount
+	store := openBenchmarkStores(b, 1)[0]
+	newRealisticID := func(number int) protocol.FragmentID {
+		id := newID(number)
+		_, _ = rand.NewChaCha8([32]byte(append(id[:], make([]byte, 7)...))).Read(id[8:])
+		return id
+	}
+	changes := make([]change, checkpointEntryCount)
+	for first := 0; first < entryCount; first += len(changes) {
+		for i := range changes {
+			stored := location{segmentID: uint32(first+i)/8192 + 1, dataPage: uint32(i) + 1, size: 32 << 10}
+			changes[i] = change{id: newRealisticID(first + i), next: entry{location: stored, seed: rand.Uint64(), table: make([]byte, 8)}}
+		}
+		store.index.apply(changes, 0)
+		for hasChanges := true; hasChanges; hasChanges, _, _ = store.index.getBacklog() {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	for b.Loop() {
+		if found, err := store.index.get(newRealisticID(rand.IntN(entryCount))); err != nil || !found.isPresent() {
+			b.Fatalf("entry is %v, error is %v", found, err)
+		}
+	}
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	b.ReportMetric(float64(usage.Maxrss)/1024, "peak-RSS-MiB")
+	b.ReportMetric(float64(store.index.database.db.Metrics().Total().TablesSize)/entryCount, "disk-B/entry")
 }
