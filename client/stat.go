@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 // maxLookupWait is how long a leader holds one request of Wait.
@@ -21,7 +22,9 @@ type StatOptions struct {
 func (c *Client) lookUpKey(ctx context.Context, t target, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 	request.BucketId, request.Key = t.bucketID, t.key
 	response := &protocol.LookupResponse{}
-	return response, c.queryShard(ctx, t, protocol.Method_LOOKUP, request, response)
+	// Thousands of waiters would otherwise each ping the leader several times a second.
+	call := rpc.Request{Method: protocol.Method_LOOKUP, Message: request, Response: response, IsBackground: request.WaitMs > 0}
+	return response, c.callGroup(ctx, c.getShardID(t), call, ErrUnavailable)
 }
 
 // lookUpInfo is lookUpKey with a decoded description.

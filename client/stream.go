@@ -154,7 +154,9 @@ func (s *stream) fetchNextExtent() ([]*buffer.Buffer, error) {
 		return []*buffer.Buffer{buffer.Wrap(r.inlineData[s.start:s.end])}, nil
 	}
 	if s.plannedOffset > s.loadedOffset {
-		s.startPrefetches(1)
+		if err := s.startPrefetches(1); err != nil {
+			return nil, err
+		}
 		return s.awaitPrefetch()
 	}
 	// Nothing is in flight, so this goroutine reads. A small object takes only this path.
@@ -163,23 +165,25 @@ func (s *stream) fetchNextExtent() ([]*buffer.Buffer, error) {
 		return nil, err
 	}
 	s.plannedOffset += int64(read.extent.Length)
-	s.startPrefetches(0)
+	if err := s.startPrefetches(0); err != nil {
+		return nil, err
+	}
 	return r.locations.executeRead(r.ctx, read)
 }
 
 // startPrefetches fills the read-ahead window, as far as the memory budget allows.
 // The first awaitedCount prefetches are about to be consumed.
-func (s *stream) startPrefetches(awaitedCount int) {
+func (s *stream) startPrefetches(awaitedCount int) error {
 	r := s.reader
 	windowEnd := min(s.end, s.loadedOffset+min(baseTransferBytes+readAheadGrowth*(s.loadedOffset-s.start), maxReadAheadBytes))
 	for s.plannedOffset < windowEnd {
-		// A failure recurs, and is reported, when the consumer reaches this offset.
 		read, err := r.locations.planRead(r.ctx, s.plannedOffset, s.end)
 		if err != nil || !s.startPrefetch(read, awaitedCount) {
-			return
+			return err
 		}
 		s.plannedOffset += int64(read.extent.Length)
 	}
+	return nil
 }
 
 func (s *stream) startPrefetch(read plannedRead, awaitedCount int) bool {
