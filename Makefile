@@ -21,8 +21,9 @@ dist:
 test:
 	go test -timeout 45m ./...
 
+# -cpu 1 avoids a ThreadSanitizer abort inside testing/synctest (golang/go#78156).
 test-race:
-	go test -race -short -timeout 45m ./...
+	go test -race -short -cpu 1 -timeout 45m ./...
 
 # Installs real S3 clients, with micromamba into .tools/ and with apt-get, and runs them against a local cluster.
 test-clients:
