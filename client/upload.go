@@ -156,7 +156,8 @@ type CompleteOptions struct {
 	Identity
 	Condition
 	ETag string
-	// These become the object's. Those of CreateUpload are not merged in.
+	// These replace those of CreateUpload. If both metadata maps, or Tags, are empty, the
+	// object keeps the upload's, which the returned ObjectInfo does not show.
 	UserMetadata, SystemMetadata, Tags map[string]string
 }
 
