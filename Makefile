@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-.PHONY: demo dist build test test-race test-clients lint generate
+.PHONY: compare demo dist build test test-race test-clients lint generate
 
 build:
 	CGO_ENABLED=0 go build -o bin/cpstore ./cmd/cpstore
@@ -32,6 +32,14 @@ test-clients:
 	.tools/boto3/bin/ruff format --check --no-cache test/clients
 	.tools/boto3/bin/mypy --strict --ignore-missing-imports --cache-dir .tools/mypy-cache test/clients
 	go test -tags clients -count 1 -timeout 20m ./test/clients
+
+# Measures cpstore beside MinIO and SeaweedFS; see docs/comparison.md. COMPARE_FLAGS=--help lists the flags.
+compare: build .tools/peers
+	go run ./tools/compare $(COMPARE_FLAGS)
+
+.tools/peers:
+	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --override-channels --channel conda-forge \
+		minio-server=2025.01.20.14.49.07 seaweedfs=4.18 s5cmd=2.3.0
 
 lint:
 	go vet ./...

@@ -1,0 +1,152 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/devcluster"
+	"github.com/curlew-genomics/cpstore/internal/inventory"
+	"github.com/curlew-genomics/cpstore/internal/supervisor"
+)
+
+const (
+	storeNative  = "cpstore"
+	storeGateway = "cpstore-s3"
+	storeMinIO   = "minio"
+	storeSeaweed = "seaweedfs"
+
+	storageServerCount = 6
+	maxGatewayCount    = 16
+	peerAccessKey      = "compare"
+	startTimeout       = 90 * time.Second
+)
+
+var (
+	ownStoreNames  = []string{storeNative, storeGateway}
+	peerStoreNames = []string{storeMinIO, storeSeaweed}
+	storeNames     = slices.Concat(ownStoreNames, peerStoreNames)
+)
+
+// cluster is the processes of one store, with their data under directory.
+type cluster struct {
+	*options
+	storeName string
+	// directory is empty unless the store is running.
+	directory string
+	processes []*supervisor.Process
+	// benchArguments tell `cpstore bench` how to reach the store.
+	benchArguments []string
+	peerSecretKey  string
+}
+
+// start launches the processes in a new directory, unless they are running.
+func (c *cluster) start(ctx context.Context) (err error) {
+	if c.directory != "" {
+		return nil
+	}
+	if c.directory, err = os.MkdirTemp(c.dataDirectory, "compare-"); err != nil {
+		return err
+	}
+	c.peerSecretKey = rand.Text()
+	switch c.storeName {
+	case storeMinIO:
+		return c.startMinIO()
+	case storeSeaweed:
+		return c.startSeaweed(ctx)
+	default:
+		return c.startCpstore(ctx, c.storeName == storeGateway)
+	}
+}
+
+// waitUntilReady starts the store if necessary, and returns once a short benchmark succeeds on it.
+func (c *cluster) waitUntilReady(ctx context.Context) error {
+	if err := c.start(ctx); err != nil {
+		return err
+	}
+	return c.waitUntil(ctx, func() error {
+		probe := c.runBench(ctx, "--keep --workload peak --keys 32 --concurrency 8 --warmup 0 --duration 100ms")
+		if probe.Result == nil || probe.Result.ErrorCount > 0 {
+			return errors.New(probe.describe())
+		}
+		return nil
+	})
+}
+
+func (c *cluster) startCpstore(ctx context.Context, usesGateways bool) error {
+	settings := devcluster.NewOptions()
+	settings.BasePort, settings.StorageNodeCount, settings.GatewayCount = c.getPort(0), storageServerCount, 0
+	if usesGateways {
+		settings.GatewayCount = c.gatewayCount
+	}
+	// Short timers make reclamation run during the measurement.
+	settings.Settings.StageTimeout.Duration, settings.Settings.ReadLease.Duration = 5*time.Second, 3*time.Second
+	started, err := devcluster.Start(ctx, c.cpstorePath, c.directory, settings)
+	if err != nil {
+		return err
+	}
+	c.processes = started.ListProcesses()
+	c.benchArguments = []string{"--config", filepath.Join(c.directory, inventory.ClientFileName), "--s3-endpoints=" + strings.Join(started.S3Endpoints, ",")}
+	return nil
+}
+
+// startPeerProcess runs a command in the cluster's directory and with only the given environment,
+// so that it reads none of the user's configuration files, credentials or proxy settings.
+func (c *cluster) startPeerProcess(name string, environment []string, command ...string) error {
+	arguments := slices.Concat([]string{"env", "--ignore-environment", "--chdir", c.directory, "HOME=" + c.directory}, environment, command)
+	process, err := supervisor.Start(name, arguments, filepath.Join(c.directory, "logs"))
+	if err == nil {
+		c.processes = append(c.processes, process)
+	}
+	return err
+}
+
+// getPort gives each store 100 ports.
+func (c *cluster) getPort(portOffset int) int {
+	return c.basePort + 100*slices.Index(storeNames, c.storeName) + portOffset
+}
+
+func (c *cluster) getAddress(portOffset int) string {
+	return fmt.Sprintf("127.0.0.1:%d", c.getPort(portOffset))
+}
+
+func (c *cluster) waitUntil(ctx context.Context, probe func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for {
+		probeErr := probe()
+		if err := c.checkProcesses(); err != nil || probeErr == nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("the store did not become ready: %w", probeErr)
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+}
+
+func (c *cluster) checkProcesses() error {
+	for _, process := range c.processes {
+		if process.HasExited() {
+			return errors.New(process.DescribeExit())
+		}
+	}
+	return nil
+}
+
+// remove kills the processes and deletes their data. It is idempotent.
+func (c *cluster) remove() error {
+	for _, process := range c.processes {
+		process.Kill()
+	}
+	err := os.RemoveAll(c.directory)
+	c.processes, c.directory = nil, ""
+	return errors.Join(err, syncFileSystem(c.dataDirectory))
+}

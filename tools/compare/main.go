@@ -1,0 +1,119 @@
+// Command compare measures cpstore, MinIO and SeaweedFS alternately on one
+// machine, and writes a table and a plot. See docs/comparison.md.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+const (
+	resultsFileName = "results.jsonl"
+	tableFileName   = "table.md"
+	plotFileName    = "throughput-p99.svg"
+)
+
+type options struct {
+	cpstorePath, peerDirectory, dataDirectory, outputDirectory string
+	rowNames, storeNames                                       []string
+	roundCount, sweepRoundCount                                int
+	duration, warmup, sweepDuration                            time.Duration
+	keyCount, largeKeyCount, sweepKeyCount, processCount       int
+	sweepFractions                                             []float64
+	basePort, gatewayCount, seaweedGatewayCount                int
+	minioEnvironment, seaweedEnvironment                       []string
+	syncsSeaweed                                               bool
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+func newCommand() *cobra.Command {
+	var o options
+	command := &cobra.Command{
+		Use:          "compare",
+		Short:        "Measure cpstore, MinIO and SeaweedFS alternately, then report",
+		Args:         cobra.NoArgs,
+		SilenceUsage: true,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := o.complete(); err != nil {
+				return err
+			}
+			if err := o.runRounds(command.Context()); err != nil {
+				return err
+			}
+			return writeReport(command.OutOrStdout(), o.outputDirectory)
+		},
+	}
+	command.AddCommand(&cobra.Command{
+		Use:   "report",
+		Short: "Regenerate the table and the plot from " + resultsFileName,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return writeReport(command.OutOrStdout(), o.outputDirectory)
+		},
+	})
+	command.PersistentFlags().StringVar(&o.outputDirectory, "output", "dist/compare", "directory for "+resultsFileName+", "+tableFileName+" and "+plotFileName)
+
+	// Six processes that each assume the whole machine spend their time in the scheduler and the collector.
+	minioThreads := fmt.Sprintf("GOMAXPROCS=%d", max(2, runtime.NumCPU()/5))
+	flags := command.Flags()
+	flags.StringVar(&o.cpstorePath, "cpstore", "bin/cpstore", "the cpstore executable")
+	flags.StringVar(&o.peerDirectory, "peers", ".tools/peers/bin", "directory that holds minio and weed")
+	flags.StringVar(&o.dataDirectory, "dir", os.TempDir(), "parent of each store's data directory; /dev/shm measures tmpfs")
+	flags.StringSliceVar(&o.rowNames, "rows", listRowNames(), "rows to measure")
+	flags.StringSliceVar(&o.storeNames, "stores", storeNames, "stores to measure")
+	flags.IntVar(&o.roundCount, "rounds", 3, "runs of each row on each store")
+	flags.DurationVar(&o.duration, "duration", 10*time.Second, "length of each measurement")
+	flags.DurationVar(&o.warmup, "warmup", 2*time.Second, "load before each measurement")
+	flags.IntVar(&o.keyCount, "keys", 20_000, "keys of the peak rows, written before each run")
+	flags.IntVar(&o.largeKeyCount, "large-keys", 96, "most 64 MiB objects of the large row; SeaweedFS stores each three times")
+	flags.IntVar(&o.processCount, "processes", 16, "generator processes of the peak-processes row")
+	flags.IntVar(&o.sweepRoundCount, "sweep-rounds", 1, "rounds that include the sweep row")
+	flags.DurationVar(&o.sweepDuration, "sweep-duration", 4*time.Second, "length of each point of the sweep")
+	flags.IntVar(&o.sweepKeyCount, "sweep-keys", 2000, "keys of each point of the sweep")
+	flags.Float64SliceVar(&o.sweepFractions, "sweep-fractions", []float64{0.2, 0.5, 0.75, 0.9, 1}, "offered rates, as fractions of the store's closed-loop rate")
+	flags.IntVar(&o.basePort, "base-port", 7600, "first of 400 loopback ports")
+	flags.IntVar(&o.gatewayCount, "gateways", 4, "S3 gateway processes of cpstore")
+	flags.IntVar(&o.seaweedGatewayCount, "seaweedfs-gateways", 4, "S3 gateway processes of SeaweedFS")
+	flags.StringSliceVar(&o.minioEnvironment, "minio-env", []string{"GOGC=400", minioThreads}, "tuning of MinIO's processes")
+	flags.StringSliceVar(&o.seaweedEnvironment, "seaweedfs-env", []string{"GOGC=400"}, "tuning of SeaweedFS's processes")
+	flags.BoolVar(&o.syncsSeaweed, "seaweedfs-sync", true, "make SeaweedFS's files synchronous (chattr +S), because it does not sync S3 puts")
+	return command
+}
+
+// complete validates the options and makes the paths absolute.
+func (o *options) complete() (err error) {
+	for _, selection := range []struct{ given, known []string }{{o.rowNames, listRowNames()}, {o.storeNames, storeNames}} {
+		for _, name := range selection.given {
+			if !slices.Contains(selection.known, name) {
+				return fmt.Errorf("unknown name %q, expected one of %s", name, strings.Join(selection.known, ", "))
+			}
+		}
+	}
+	if min(o.gatewayCount, o.seaweedGatewayCount) < 1 || max(o.gatewayCount, o.seaweedGatewayCount) > maxGatewayCount {
+		return fmt.Errorf("--gateways is %d and --seaweedfs-gateways is %d, expected 1 to %d", o.gatewayCount, o.seaweedGatewayCount, maxGatewayCount)
+	}
+	for _, path := range []*string{&o.cpstorePath, &o.peerDirectory, &o.dataDirectory} {
+		if *path, err = filepath.Abs(*path); err != nil {
+			return err
+		}
+	}
+	return nil
+}

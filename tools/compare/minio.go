@@ -1,0 +1,61 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// startMinIO starts six servers with one drive each, as one 4+2 erasure set.
+func (c *cluster) startMinIO() error {
+	command, root := []string{filepath.Join(c.peerDirectory, "minio")}, c.directory
+	// In a container, MinIO waits forever for loopback endpoints to resolve to another address.
+	if _, err := os.Stat("/.dockerenv"); err == nil {
+		chroot, err := c.prepareChroot(command[0])
+		if err != nil {
+			return fmt.Errorf("prepare MinIO's chroot: %w", err)
+		}
+		command, root = []string{chroot, c.directory, "/minio"}, "/"
+	}
+	var endpoints, drives []string
+	for index := range storageServerCount {
+		endpoints = append(endpoints, c.getAddress(index))
+		drives = append(drives, "http://"+endpoints[index]+filepath.Join(root, fmt.Sprint("drive-", index)))
+	}
+	environment := slices.Concat([]string{
+		"MINIO_ROOT_USER=" + peerAccessKey, "MINIO_ROOT_PASSWORD=" + c.peerSecretKey,
+		"MINIO_STORAGE_CLASS_STANDARD=EC:2",
+		"MINIO_CI_CD=1",                // Accepts drives that share a file system.
+		"MINIO_API_REQUESTS_MAX=10000", // No request waits for admission.
+		"MINIO_UPDATE=off", "MINIO_CALLHOME_ENABLE=off", "MINIO_BROWSER=off",
+	}, c.minioEnvironment)
+	for index, address := range endpoints {
+		arguments := slices.Concat(command, []string{"server", "--quiet", "--certs-dir", filepath.Join(root, "certs"), "--address", address}, drives)
+		if err := c.startPeerProcess(fmt.Sprint("minio-", index), environment, arguments...); err != nil {
+			return err
+		}
+	}
+	c.benchArguments = []string{"--s3-endpoints", strings.Join(endpoints, ",")}
+	return nil
+}
+
+// prepareChroot gives the cluster's directory what the statically linked executable
+// needs to run with it as its root, and returns the path of chroot(1).
+func (c *cluster) prepareChroot(executable string) (string, error) {
+	for _, path := range []string{"proc", "tmp"} {
+		if err := os.Mkdir(filepath.Join(c.directory, path), 0o700); err != nil {
+			return "", err
+		}
+	}
+	for source, destination := range map[string]string{executable: "minio", "/proc/meminfo": "proc/meminfo", os.DevNull: "proc/mounts"} {
+		content, err := os.ReadFile(source)
+		if err := errors.Join(err, os.WriteFile(filepath.Join(c.directory, destination), content, 0o700)); err != nil {
+			return "", err
+		}
+	}
+	return exec.LookPath("chroot")
+}

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/bench"
+)
+
+const sweepRowName = "sweep"
+
+// row is one benchmark, and the lines of the table that come from it.
+type row struct {
+	name string
+	// getFlags returns the flags of `cpstore bench`.
+	getFlags func(o *options) string
+	measures []measure
+}
+
+// measure is one figure of a result.
+type measure struct {
+	label         string
+	isLowerBetter bool
+	getValue      func(*bench.Result) float64
+}
+
+var (
+	throughput = measure{"ops/s", false, func(r *bench.Result) float64 { return r.OpsPerSecond }}
+	cpuCost    = measure{"CPU µs/op", true, func(r *bench.Result) float64 { return r.MachineCPUMicroseconds }}
+	putP99     = measure{"put p99 ms", true, func(r *bench.Result) float64 { return r.PutP99Ms }}
+	getP99     = measure{"get p99 ms", true, func(r *bench.Result) float64 { return r.GetP99Ms }}
+	swapRate   = measure{"swaps/s", false, throughput.getValue}
+)
+
+func measureMedianLatency(kind string) measure {
+	return measure{kind + " p50 ms", true, func(r *bench.Result) float64 { return r.Operations[kind].P50Ms }}
+}
+
+func measureBandwidth(kind string) measure {
+	return measure{kind + " GiB/s", false, func(r *bench.Result) float64 { return r.Operations[kind].MiBPerSecond / 1024 }}
+}
+
+var rows = []row{
+	{"peak", func(o *options) string {
+		return fmt.Sprintf("--workload peak --keys %d", o.keyCount)
+	}, []measure{throughput, cpuCost, putP99, getP99}},
+	{"peak-processes", func(o *options) string {
+		return fmt.Sprintf("--workload peak --keys %d --processes %d", o.keyCount, o.processCount)
+	}, []measure{throughput, cpuCost, putP99, getP99}},
+	{"one-client", func(*options) string {
+		return "--workload peak --keys 1000 --concurrency 1"
+	}, []measure{measureMedianLatency("put"), measureMedianLatency("get"), cpuCost}},
+	{"large", func(o *options) string {
+		return fmt.Sprintf("--workload large --keys %d", o.largeKeyCount)
+	}, []measure{measureBandwidth("put"), measureBandwidth("get"), cpuCost}},
+	{"range", func(*options) string {
+		return "--workload range"
+	}, []measure{measureBandwidth("get"), getP99, cpuCost}},
+	{"contention-1k", func(*options) string {
+		return "--workload contention --size 1KiB"
+	}, []measure{swapRate, cpuCost}},
+	{"contention-64k", func(*options) string {
+		return "--workload contention --size 64KiB"
+	}, []measure{swapRate, cpuCost}},
+	{sweepRowName, func(o *options) string {
+		return fmt.Sprintf("--workload peak --keys %d --duration %s --warmup %s", o.sweepKeyCount, o.sweepDuration, min(o.warmup, time.Second))
+	}, nil},
+}
+
+func listRowNames() []string {
+	var names []string
+	for _, next := range rows {
+		names = append(names, next.name)
+	}
+	return names
+}
