@@ -72,7 +72,7 @@ func Run(ctx context.Context, nodeConfig config.Node, environment Environment) e
 	case <-ctx.Done():
 		return node.Shutdown()
 	case <-node.Done():
-		return errors.Join(context.Cause(node.ctx), node.Close())
+		return errors.Join(node.Err(), node.Close())
 	}
 }
 
@@ -98,6 +98,9 @@ func (n *Node) IsReady() bool { return !n.isStopping.Load() && n.ctx.Err() == ni
 
 // Done is closed once the node has failed or been closed.
 func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
+
+// Err returns why Done is closed, or nil.
+func (n *Node) Err() error { return context.Cause(n.ctx) }
 
 // Metrics returns the node's registry.
 func (n *Node) Metrics() prometheus.Gatherer { return n.registry }

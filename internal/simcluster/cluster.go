@@ -19,6 +19,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/inventory"
+	"github.com/curlew-genomics/cpstore/internal/node"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/internal/simnet"
 )
@@ -38,6 +39,8 @@ type Options struct {
 	TLS                                       bool
 	// ConfigureServer, if set, may change each server, for example its rack or its disks.
 	ConfigureServer func(*config.Server)
+	// ConfigureEnvironment, if set, may wrap a node's network, file system and clock at each start.
+	ConfigureEnvironment func(name string, environment *node.Environment)
 }
 
 // Cluster is a simulated cluster. Its methods are safe for concurrent use.

@@ -29,12 +29,16 @@ func (n *Node) Start() error {
 	if n.GetRunning() != nil {
 		return nil
 	}
-	running, err := node.Start(n.Config, node.Environment{
+	environment := node.Environment{
 		FS:        n.GetFileSystem(),
 		Network:   n.cluster.Network.Host(n.Config.Name),
 		WallClock: func() time.Time { return time.Now().Add(time.Duration(n.clockOffset.Load())) },
 		Logger:    n.cluster.newLogger(),
-	})
+	}
+	if configure := n.cluster.options.ConfigureEnvironment; configure != nil {
+		configure(n.Config.Name, &environment)
+	}
+	running, err := node.Start(n.Config, environment)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.running = running

@@ -1,0 +1,263 @@
+package faults
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/test/faults/diskfault"
+	"github.com/curlew-genomics/cpstore/test/faults/netfault"
+	"github.com/curlew-genomics/cpstore/test/faults/workload"
+)
+
+// plansByKind holds every kind of fault.
+var plansByKind = map[string]func(*fault){
+	"kill":              func(f *fault) { f.planStop(f.pickTargets(diskRoles...), (*host).stopServer) },
+	"kill-gateway":      func(f *fault) { f.planStop(f.pickHosts(config.RoleGateway, 1), (*host).stopServer) },
+	"kill-client":       (*fault).planClientKill,
+	"restart":           (*fault).planRestart,
+	"pause":             (*fault).planPause,
+	"power-loss":        func(f *fault) { f.planPowerLoss(f.pickTargets(diskRoles...)) },
+	"total-power-loss":  func(f *fault) { f.planPowerLoss(f.listServers()) },
+	"partition":         func(f *fault) { f.planPartition(false) },
+	"one-way-partition": func(f *fault) { f.planPartition(true) },
+	"isolate-leader":    (*fault).planLeaderIsolation,
+	"delay":             (*fault).planDelay,
+	"duplicate":         (*fault).planDuplicates,
+	"lost-replies":      (*fault).planLostReplies,
+	"clock":             (*fault).planClockJump,
+	"empty-disk":        (*fault).planEmptyDisk,
+	"old-disk":          (*fault).planOldDisk,
+	"flipped-bits":      (*fault).planFlippedBits,
+	"misplaced-writes":  func(f *fault) { f.planBadWrites(func(r *rules) { r.Disk.MisplacedWriteProbability = 0.1 }) },
+	"torn-writes":       func(f *fault) { f.planBadWrites(func(r *rules) { r.Disk.TornWriteProbability = 0.1 }) },
+	"failed-fsync":      func(f *fault) { f.planDiskErrors(func(r *rules) { r.Disk.IsSyncFailing = true }) },
+	"full-disk":         (*fault).planFullDisk,
+	"slow-disk":         (*fault).planSlowDisk,
+}
+
+// Repeating a role raises its probability.
+var (
+	diskRoles = []string{config.RoleMetadata, config.RoleStorage}
+	allRoles  = slices.Concat(diskRoles, diskRoles, []string{config.RoleGateway, roleClient})
+)
+
+func (f *fault) planStop(targets []*host, stop func(*host) error) {
+	f.inject = func() error { return f.stopServers(targets, stop) }
+}
+
+func (f *fault) planClientKill() {
+	index := slices.Index(f.listHosts(roleClient), f.pickHosts(roleClient, 1)[0])
+	f.duration, f.inject = 0, func() error { return f.workload.KillClient(index) }
+}
+
+func (f *fault) planRestart() {
+	f.duration = 0
+	f.planStop(f.pickHosts(pickElement(f.random, allRoles[:len(allRoles)-1]...), 1), func(target *host) error {
+		target.machine.shutDown()
+		return nil
+	})
+}
+
+func (f *fault) planPause() {
+	targets := f.pickTargets(allRoles[:len(allRoles)-1]...)
+	setPaused := func(isPaused bool) (err error) {
+		for _, target := range targets {
+			err = errors.Join(err, target.runExclusively(func() error {
+				target.machine.setPaused(isPaused)
+				return nil
+			}))
+		}
+		return err
+	}
+	f.inject = func() error {
+		f.markImpaired(targets...)
+		f.addUndo(func() error { return setPaused(false) })
+		return setPaused(true)
+	}
+}
+
+// planPowerLoss slows the syncs first, so that the loss meets unsynced writes even on a RAM disk.
+func (f *fault) planPowerLoss(targets []*host) {
+	const syncDelay = 20 * time.Millisecond
+	survivalProbability := pickElement(f.random, 0, 0, 0.5, 0.95)
+	f.inject = func() error {
+		if err := f.addRules(targets, func(r *rules) { r.Disk.SyncDelay = max(r.Disk.SyncDelay, syncDelay) }); err != nil {
+			return err
+		}
+		time.Sleep(3 * syncDelay)
+		return f.stopServers(targets, func(target *host) error { return target.machine.cutPower(survivalProbability) })
+	}
+}
+
+func (f *fault) listOthers(hosts []*host) []*host {
+	return slices.DeleteFunc(slices.Clone(f.hosts), func(listed *host) bool { return slices.Contains(hosts, listed) })
+}
+
+func blockSend(rule *netfault.Rule)    { rule.IsSendBlocked = true }
+func blockReceive(rule *netfault.Rule) { rule.IsReceiveBlocked = true }
+func blockBoth(rule *netfault.Rule)    { rule.IsSendBlocked, rule.IsReceiveBlocked = true, true }
+
+// planPartition separates some hosts from all others, or from a random part of them.
+func (f *fault) planPartition(isOneWay bool) {
+	for range 1 + f.random.IntN(3) {
+		f.pickHosts(pickElement(f.random, allRoles...), 1)
+	}
+	side, otherSide := f.targets, f.listOthers(f.targets)
+	if f.random.IntN(3) == 0 {
+		otherSide = slices.DeleteFunc(otherSide, func(*host) bool { return f.random.IntN(2) == 0 })
+	}
+	if f.random.IntN(2) == 0 {
+		side, otherSide = otherSide, side
+	}
+	forward, backward := blockBoth, blockBoth
+	if isOneWay {
+		// Either no packet passes in one direction, or no connection that one side opens.
+		if forward, backward = blockSend, blockReceive; f.random.IntN(2) == 0 {
+			backward = func(*netfault.Rule) {}
+		}
+	}
+	f.inject = func() error {
+		return errors.Join(f.addLinkRules(side, otherSide, forward), f.addLinkRules(otherSide, side, backward))
+	}
+}
+
+// planLeaderIsolation makes a metadata server's peers elect new leaders while it still believes that it leads:
+// what they send reaches it later and later, and then they stop hearing it. Half of the clients stay on its side.
+func (f *fault) planLeaderIsolation() {
+	const stepCount, stepDelay = 12, 100 * time.Millisecond
+	leader := f.pickHosts(config.RoleMetadata, 1)
+	peers := slices.DeleteFunc(f.listHosts(config.RoleMetadata), func(peer *host) bool { return peer == leader[0] })
+	clients := f.pickHosts(roleClient, len(f.listHosts(roleClient))/2)
+	f.duration = max(f.duration, stepCount*stepDelay)
+	f.inject = func() (err error) {
+		for range stepCount {
+			err = errors.Join(err, f.addLinkRules(peers, leader, func(rule *netfault.Rule) { rule.SendDelay += stepDelay }))
+			time.Sleep(stepDelay)
+		}
+		f.workload.StartBurst(10 * burstCallCount)
+		return errors.Join(err, f.addLinkRules(leader, peers, blockSend), f.addLinkRules(clients, leader, blockBoth))
+	}
+}
+
+// planLinkRule changes the connections from and to the targets.
+func (f *fault) planLinkRule(modify func(*netfault.Rule)) {
+	targets := f.pickTargets(allRoles...)
+	f.inject = func() error {
+		return errors.Join(f.addLinkRules(targets, f.hosts, modify), f.addLinkRules(f.listOthers(targets), targets, modify))
+	}
+}
+
+func (f *fault) planDelay() {
+	delay := drawLogUniform(f.random, 2*time.Millisecond, 2*time.Second)
+	f.planLinkRule(func(rule *netfault.Rule) { rule.SendDelay += delay })
+}
+
+func (f *fault) planLostReplies() {
+	probability := pickElement(f.random, 0.002, 0.02, 0.2)
+	f.planLinkRule(func(rule *netfault.Rule) { rule.LossProbability = probability })
+}
+
+func (f *fault) planDuplicates() {
+	maxDelay := workload.MaxHoldFactor * f.cluster.settings.ReadLease.Duration
+	f.inject = func() error {
+		return f.addRules(f.hosts, func(changed *rules) {
+			for _, listener := range f.hosts {
+				changed.modifyLink(listener.Address, func(rule *netfault.Rule) { rule.DuplicateProbability, rule.MaxDuplicateDelay = 0.1, maxDelay })
+			}
+		})
+	}
+}
+
+// planClockJump leaves a client's clock within the hour in which the cluster accepts and resolves its write IDs.
+func (f *fault) planClockJump() {
+	targets, maxOffset := f.pickTargets(allRoles...), 10*365*24*time.Hour
+	if targets[0].Role == roleClient {
+		maxOffset = 25 * time.Minute
+	}
+	offset := drawLogUniform(f.random, time.Second, maxOffset) * pickElement[time.Duration](f.random, -1, 1)
+	f.inject = func() error { return f.addRules(targets, func(r *rules) { r.ClockOffset = offset }) }
+}
+
+func (f *fault) planEmptyDisk() {
+	if target := f.pickDamageTarget(false); target != nil {
+		f.planStop(f.targets, func(*host) error { return errors.Join(target.stopServer(), target.machine.emptyDisk()) })
+	}
+}
+
+// planOldDisk restores a copy from before the round. Next to other faults the copy is some seconds
+// old: a rollback that no reachable node has witnessed is outside the promises.
+func (f *fault) planOldDisk() {
+	const witnessTime = 3 * time.Second
+	target := f.pickDamageTarget(false)
+	if target == nil {
+		return
+	}
+	f.prepare = func() error {
+		err := target.runExclusively(target.stopServer, target.machine.saveDisk)
+		_ = target.runExclusively(target.machine.start) // A corrupted server may fail to start.
+		if f.roundFaultCount > 1 && target.Role == config.RoleMetadata {
+			time.Sleep(witnessTime)
+		}
+		return err
+	}
+	f.delay, f.duration = f.duration, f.delay
+	f.planStop(f.targets, func(*host) error { return errors.Join(target.stopServer(), target.machine.restoreDisk()) })
+}
+
+func (f *fault) planFlippedBits() {
+	target, bytesPerFlip := f.pickDamageTarget(true), pickElement[int64](f.random, 16<<10, 128<<10, 1<<20)
+	if target == nil {
+		return
+	}
+	f.inject = func() error {
+		return target.runExclusively(func() error {
+			diskfault.FlipBits(target.machine.getFileSystem(), target.DataDirectory, f.random, bytesPerFlip, 5000)
+			return nil
+		})
+	}
+}
+
+func (f *fault) planBadWrites(change func(*rules)) {
+	if f.pickDamageTarget(true) != nil {
+		f.inject = func() error { return f.addRules(f.targets, change) }
+	}
+}
+
+// planDiskErrors restarts the servers afterwards, as an operator would: they may exit, or take the disk offline.
+func (f *fault) planDiskErrors(change func(*rules)) {
+	targets, isPowerCut := f.pickTargets(diskRoles...), f.random.IntN(2) == 0
+	f.inject = func() error {
+		f.markImpaired(targets...)
+		for _, target := range targets {
+			target.updateState(func() { target.hasDiskErrors = true })
+			f.addUndo(func() error {
+				return target.runExclusively(func() error {
+					if isPowerCut {
+						return target.machine.cutPower(0)
+					}
+					return nil
+				}, target.stopServer)
+			})
+		}
+		return f.addRules(targets, change)
+	}
+}
+
+func (f *fault) planFullDisk() {
+	if f.random.IntN(2) == 0 {
+		f.planDiskErrors(func(r *rules) { r.Disk.IsFull, r.Disk.IsWriteRefused = true, true })
+		return
+	}
+	targets := f.pickTargets(config.RoleStorage)
+	f.inject = func() error { return f.addRules(targets, func(r *rules) { r.Disk.IsFull = true }) }
+}
+
+func (f *fault) planSlowDisk() {
+	targets, delay := f.pickTargets(diskRoles...), drawLogUniform(f.random, 5*time.Millisecond, 2*time.Second)
+	f.inject = func() error {
+		f.markImpaired(targets...)
+		return f.addRules(targets, func(r *rules) { r.Disk.SyncDelay = delay })
+	}
+}

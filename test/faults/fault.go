@@ -1,0 +1,143 @@
+package faults
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/test/faults/netfault"
+)
+
+// fault is one injected failure. Its plan function chooses the targets and fills in the steps.
+type fault struct {
+	*nemesis
+	kind   string
+	random *rand.Rand
+	// delay and duration place the fault in its round.
+	delay, duration time.Duration
+	targets         []*host
+	// prepare runs before the round. A nil inject means that the fault is not possible now.
+	prepare, inject func() error
+	// undoSteps run in reverse order.
+	undoSteps []func() error
+}
+
+func (f *fault) addUndo(step func() error) { f.undoSteps = append(f.undoSteps, step) }
+
+func (f *fault) undo() (err error) {
+	for _, step := range slices.Backward(f.undoSteps) {
+		err = errors.Join(err, step())
+	}
+	return err
+}
+
+// drawLogUniform gives each order of magnitude in [low, high) the same probability.
+func drawLogUniform(random *rand.Rand, low, high time.Duration) time.Duration {
+	return time.Duration(float64(low) * math.Pow(float64(high)/float64(low), random.Float64()))
+}
+
+func pickElement[Element any](random *rand.Rand, elements ...Element) Element {
+	return elements[random.IntN(len(elements))]
+}
+
+// pickHosts chooses up to count hosts of a role as targets.
+func (f *fault) pickHosts(role string, count int) []*host {
+	hosts := f.listHosts(role)
+	f.random.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	hosts = hosts[:min(count, len(hosts))]
+	f.targets = append(f.targets, hosts...)
+	return hosts
+}
+
+// pickTargets chooses one host of one of the roles, or sometimes more than the cluster can do without.
+func (f *fault) pickTargets(roles ...string) []*host {
+	return f.pickHosts(pickElement(f.random, roles...), pickElement(f.random, 1, 1, 1, 1, 1, 1, 2, 2, 3))
+}
+
+// pickDamageTarget chooses a server that may lose durable data, or returns nil. The promises cover
+// m storage servers and a minority of each group, until the cluster has healed.
+func (f *fault) pickDamageTarget(isCorrupting bool) *host {
+	role, limit := config.RoleStorage, int(f.cluster.settings.ParityFragments)
+	if f.random.IntN(5) < 2 {
+		role, limit = config.RoleMetadata, int(f.cluster.settings.ReplicaCount/2)
+	}
+	candidates := f.listHosts(role)
+	if damaged := filterDamagedHosts(candidates); len(damaged) >= limit {
+		candidates = damaged
+	}
+	candidates = slices.DeleteFunc(candidates, func(candidate *host) bool { return slices.Contains(f.roundDamageTargets, candidate) })
+	if len(candidates) == 0 {
+		return nil
+	}
+	target := pickElement(f.random, candidates...)
+	target.updateState(func() { target.damageTime, target.isCorrupted = time.Now(), target.isCorrupted || isCorrupting })
+	f.addUndo(func() error {
+		target.updateState(func() { target.damageTime = time.Now() })
+		return nil
+	})
+	f.targets, f.roundDamageTargets = append(f.targets, target), append(f.roundDamageTargets, target)
+	return target
+}
+
+func filterDamagedHosts(hosts []*host) []*host {
+	return slices.DeleteFunc(slices.Clone(hosts), func(listed *host) bool {
+		damageTime, _ := listed.getDamage()
+		return damageTime.IsZero()
+	})
+}
+
+// markImpaired excuses the reads that need the hosts until the fault is undone.
+func (f *fault) markImpaired(hosts ...*host) {
+	for _, impaired := range hosts {
+		impaired.updateState(func() { impaired.impairmentCount++ })
+		f.addUndo(func() error {
+			impaired.updateState(func() { impaired.impairmentCount, impaired.impairmentEnd = impaired.impairmentCount-1, time.Now() })
+			return nil
+		})
+	}
+}
+
+// addRules changes the rules of the hosts until the fault is undone.
+func (f *fault) addRules(hosts []*host, change func(*rules)) error {
+	for _, changed := range hosts {
+		remove, err := changed.addRule(change)
+		if f.addUndo(remove); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addLinkRules changes the connections that dialers open to listeners.
+func (f *fault) addLinkRules(dialers, listeners []*host, modify func(*netfault.Rule)) error {
+	if slices.ContainsFunc(dialers, func(dialer *host) bool { return dialer.Role == roleClient || dialer.Role == config.RoleGateway }) {
+		f.markImpaired(listeners...)
+	}
+	return f.addRules(dialers, func(changed *rules) {
+		for _, listener := range listeners {
+			changed.modifyLink(listener.Address, modify)
+		}
+	})
+}
+
+// stopServers stops the hosts in parallel, and starts them when the fault is undone.
+func (f *fault) stopServers(hosts []*host, stop func(*host) error) error {
+	f.markImpaired(hosts...)
+	results := make(chan error, len(hosts))
+	for _, stopped := range hosts {
+		f.addUndo(func() error {
+			// A start that another fault defeats is repeated after the round.
+			_ = stopped.runExclusively(stopped.machine.start)
+			return nil
+		})
+		go func() { results <- stopped.runExclusively(func() error { return stop(stopped) }, stopped.stopServer) }()
+	}
+	var err error
+	for range hosts {
+		err = errors.Join(err, <-results)
+	}
+	return err
+}

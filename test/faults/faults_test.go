@@ -1,0 +1,92 @@
+package faults
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/test/testcluster"
+)
+
+var (
+	firstSeed       = flag.Uint64("first-seed", 0, "first seed of the simulated runs")
+	seedCount       = flag.Uint64("seed-count", 3, "number of simulated runs")
+	faultKinds      = flag.String("faults", "", "comma-separated kinds of fault; all by default")
+	outputDirectory = flag.String("output-dir", "", "directory for each simulated run's report, and the histories that have a violation")
+)
+
+func TestMain(m *testing.M) {
+	if len(os.Args) == 4 && os.Args[1] == "node" {
+		if err := RunNode(os.Args[3]); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			os.Exit(1)
+		}
+		return
+	}
+	os.Exit(m.Run())
+}
+
+func newOptions(t *testing.T, seed uint64) Options {
+	return Options{
+		Seed: seed, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		FaultKinds: strings.FieldsFunc(*faultKinds, func(character rune) bool { return character == ',' }),
+	}
+}
+
+func requireNoViolation(t *testing.T, report Report) {
+	t.Logf("%s: %d calls, %d checked, %d faults", report.Topology, report.CallCount, report.CheckedCount, report.FaultCount)
+	for _, violation := range report.Violations {
+		t.Error(violation)
+	}
+	require.Positive(t, report.FaultCount)
+}
+
+func TestSimulatedCluster(t *testing.T) {
+	count := *seedCount
+	if testing.Short() {
+		count = 1
+	}
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { runSimulation(t, seed) })
+		})
+	}
+}
+
+func runSimulation(t *testing.T, seed uint64) {
+	options := newOptions(t, seed)
+	options.Duration, options.WorkerCount, options.ThinkTime = 11*time.Minute, 8, 4*time.Second
+	if *outputDirectory != "" {
+		options.Directory = filepath.Join(*outputDirectory, fmt.Sprintf("simulated-%d", seed))
+		require.NoError(t, os.MkdirAll(options.Directory, 0o700))
+	}
+	report, err := runWithFaults(t.Context(), startSimulatedCluster(t, getTopology(seed)), options, 30*time.Second)
+	require.NoError(t, err)
+	if options.Directory != "" {
+		encoded, err := json.Marshal(report)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(options.Directory, "report.json"), encoded, 0o600))
+	}
+	requireNoViolation(t, report)
+}
+
+func TestProcessCluster(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts 13 processes")
+	}
+	options := LocalOptions{Options: newOptions(t, 0), BasePort: testcluster.ReservePorts(t), Lease: 2 * time.Second}
+	options.Duration, options.WorkerCount, options.ThinkTime, options.Directory = 30*time.Second, 8, 10*time.Millisecond, t.TempDir()
+	report, err := RunLocal(t.Context(), options)
+	require.NoError(t, err)
+	requireNoViolation(t, report)
+}

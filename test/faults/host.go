@@ -1,0 +1,102 @@
+package faults
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/test/faults/netfault"
+)
+
+const roleClient = "client"
+
+// host is a server or a client, with the faults that currently apply to it.
+type host struct {
+	config.Server
+	// machine is nil for a client.
+	machine  machine
+	setRules func(rules) error
+
+	// turn serializes the calls to machine and guards changes. Unlike
+	// a mutex, it lets simulated time pass while a goroutine waits.
+	turn    chan struct{}
+	changes []*func(*rules)
+
+	mutex sync.Mutex
+	// impairmentCount counts the faults that may keep readers from the host's fragments.
+	impairmentCount int
+	impairmentEnd   time.Time
+	// damageTime is when the host last lost or corrupted durable data, or zero once that has been healed.
+	damageTime  time.Time
+	isCorrupted bool
+	// hasDiskErrors excuses an exit until the end of the round.
+	hasDiskErrors bool
+}
+
+func newHost(server config.Server, controlled machine, setRules func(rules) error) *host {
+	return &host{Server: server, machine: controlled, setRules: setRules, turn: make(chan struct{}, 1)}
+}
+
+// runExclusively calls the actions in order, until one fails.
+func (h *host) runExclusively(actions ...func() error) error {
+	h.turn <- struct{}{}
+	defer func() { <-h.turn }()
+	for _, action := range actions {
+		if err := action(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addRule applies change to the host's rules until remove is called.
+func (h *host) addRule(change func(*rules)) (remove func() error, err error) {
+	updateChanges := func(update func()) error {
+		return h.runExclusively(func() error {
+			update()
+			combined := rules{Links: map[string]netfault.Rule{}}
+			for _, apply := range h.changes {
+				(*apply)(&combined)
+			}
+			return h.setRules(combined)
+		})
+	}
+	remove = func() error {
+		return updateChanges(func() {
+			h.changes = slices.DeleteFunc(h.changes, func(listed *func(*rules)) bool { return listed == &change })
+		})
+	}
+	return remove, updateChanges(func() { h.changes = append(h.changes, &change) })
+}
+
+// stopServer kills the server. It returns errCrashed if the server had panicked, which the kill would hide.
+func (h *host) stopServer() error {
+	err := h.machine.getExit()
+	if h.machine.kill(); errors.Is(err, errCrashed) {
+		return err
+	}
+	return nil
+}
+
+func (h *host) updateState(update func()) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	update()
+}
+
+// wasImpairedSince reports whether the host may have failed a read since start.
+func (h *host) wasImpairedSince(start time.Time) bool {
+	// reconnectTime covers a restart's recovery, and the clients' backoff.
+	const reconnectTime = 2 * time.Second
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.impairmentCount > 0 || !h.damageTime.IsZero() || h.impairmentEnd.Add(reconnectTime).After(start)
+}
+
+func (h *host) getDamage() (damageTime time.Time, isCorrupted bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.damageTime, h.isCorrupted
+}

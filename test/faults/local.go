@@ -1,0 +1,171 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/test/faults/workload"
+	"github.com/curlew-genomics/cpstore/test/history"
+)
+
+const (
+	gatewayCount = 2
+	clientCount  = 4
+	// maxIdleBytes is what a storage server without fragments may occupy.
+	maxIdleBytes = 16 << 20
+)
+
+// topology is the shape of a cluster.
+type topology struct {
+	metadataCount, storageCount                  int
+	replicaCount, dataFragments, parityFragments uint32
+	isTLS                                        bool
+}
+
+// getTopology gives consecutive seeds different shapes.
+func getTopology(seed uint64) topology {
+	return []topology{
+		{3, 8, 3, 4, 2, false}, {3, 6, 3, 2, 2, false}, {4, 8, 3, 4, 2, false}, {3, 8, 3, 4, 2, true}, {5, 7, 5, 2, 3, false}, {3, 5, 3, 2, 1, false},
+	}[seed%6]
+}
+
+func (t topology) applyTo(settings *config.Settings) {
+	settings.ReplicaCount, settings.DataFragments, settings.ParityFragments = t.replicaCount, t.dataFragments, t.parityFragments
+}
+
+func (t topology) String() string {
+	return fmt.Sprintf("%d metadata servers, %d replicas, %d storage servers, %d+%d, TLS %t",
+		t.metadataCount, t.replicaCount, t.storageCount, t.dataFragments, t.parityFragments, t.isTLS)
+}
+
+// Options describes a run in which the harness injects the faults.
+type Options struct {
+	// Seed selects the topology, the faults and the calls, but not their interleaving.
+	Seed     uint64
+	Duration time.Duration
+	// FaultKinds defaults to all.
+	FaultKinds  []string
+	WorkerCount int
+	ThinkTime   time.Duration
+	// Directory receives the histories that have a violation.
+	Directory string
+	Logger    *slog.Logger
+}
+
+// LocalOptions describes a run on real processes. Their data and logs are kept in Directory.
+type LocalOptions struct {
+	Options
+	BasePort int
+	// Lease is the read lease and the stage timeout, and half of the repair delay.
+	Lease time.Duration
+}
+
+// RunLocal starts a cluster of processes in an empty directory and runs the harness on it.
+func RunLocal(ctx context.Context, options LocalOptions) (Report, error) {
+	if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 { // Starting the cluster reports other errors.
+		return Report{}, fmt.Errorf("directory %s is not empty", options.Directory)
+	}
+	started, stop, err := startProcessCluster(ctx, options, getTopology(options.Seed))
+	if err != nil {
+		return Report{}, err
+	}
+	report, err := runWithFaults(ctx, started, options.Options, options.Lease)
+	if stop(); err == nil && report.ViolationCount == 0 {
+		err = os.RemoveAll(filepath.Join(options.Directory, "data"))
+	}
+	return report, err
+}
+
+// runWithFaults injects faults under load, lets the cluster heal, verifies and deletes every object, and waits for the space.
+func runWithFaults(ctx context.Context, target cluster, options Options, maxShortDuration time.Duration) (Report, error) {
+	n := &nemesis{
+		run:     &run{logger: options.Logger, settings: target.settings, faultCounts: map[string]int{}},
+		cluster: target, random: rand.New(rand.NewPCG(options.Seed, 0)), kinds: options.FaultKinds, maxShortDuration: maxShortDuration,
+	}
+	if len(n.kinds) == 0 {
+		n.kinds = ListFaultKinds()
+	}
+	for _, kind := range n.kinds {
+		if plansByKind[kind] == nil {
+			return Report{}, fmt.Errorf("unknown fault %q, expected one of %q", kind, ListFaultKinds())
+		}
+	}
+	var err error
+	if n.router, err = target.newClientConfig("admin").NewRouter(slog.New(slog.DiscardHandler)); err != nil {
+		return Report{}, err
+	}
+	defer n.router.Close()
+	if err := n.startWorkload(options); err != nil {
+		return Report{}, err
+	}
+	defer n.workload.Close()
+	time.Sleep(maxShortDuration / 2)
+	n.injectFaults(ctx, options.Duration)
+	n.finishRun()
+	report := n.buildReport(options.Seed)
+	report.Topology = getTopology(options.Seed).String()
+	return report, ctx.Err()
+}
+
+func (n *nemesis) startWorkload(options Options) (err error) {
+	var gatewayAddresses []string
+	for _, server := range n.cluster.machines {
+		n.hosts = append(n.hosts, newHost(server.getConfig(), server, server.setRules))
+		if server.getConfig().Role == config.RoleGateway {
+			gatewayAddresses = append(gatewayAddresses, server.getConfig().Address)
+		}
+	}
+	injectors := map[string]*injector{}
+	for _, name := range listClientNames(clientCount) {
+		injectors[name] = newInjector()
+		n.hosts = append(n.hosts, newHost(config.Server{Name: name, Role: roleClient}, nil, injectors[name].setRules))
+	}
+	n.workload, err = workload.Start(workload.Options{
+		Seed: options.Seed, Bucket: bucketName, ClientNames: listClientNames(clientCount), Settings: n.settings,
+		NewClientConfig: func(name string) client.Config {
+			clientConfig := n.cluster.newClientConfig(name)
+			clientConfig.Dial, clientConfig.WallClock = injectors[name].links.Wrap(n.cluster.getNetwork(name)).Dial, injectors[name].readWallClock
+			return clientConfig
+		},
+		S3Endpoints: listEndpoints(n.cluster.newClientConfig("admin"), gatewayAddresses),
+		WorkerCount: options.WorkerCount, ThinkTime: options.ThinkTime, ColdGroupCount: 4 * options.WorkerCount,
+		MayBeUnreadable: n.mayBeUnreadable, OutputDirectory: options.Directory,
+	})
+	return err
+}
+
+func (n *nemesis) finishRun() {
+	n.workload.Stop()
+	stopTime := time.Now()
+	n.superviseServers()
+	// The objects must be readable before any repair that the harness prompts or waits for.
+	objectCount := n.workload.VerifyObjects()
+	n.waitUntilHealthy(n.operateCluster)
+	n.waitUntil(history.Durability, timerSlack, func(ctx context.Context) error {
+		result, err := admin.CheckCluster(ctx, n.router, admin.CheckOptions{})
+		if err == nil && int64(result.ObjectCount) != objectCount {
+			err = fmt.Errorf("fsck counts %d objects, expected %d", result.ObjectCount, objectCount)
+		}
+		return err
+	})
+	n.workload.RetireObjects()
+	n.waitForReclamation(stopTime, true)
+	n.waitUntil(history.Reclamation, timerSlack, func(context.Context) error {
+		n.superviseServers()
+		for _, server := range n.listHosts(config.RoleStorage) {
+			if usedBytes, err := server.machine.measureBytes(); err != nil || usedBytes > maxIdleBytes {
+				return fmt.Errorf("%s has no fragments but occupies %d bytes (error: %w)", server.Name, usedBytes, err)
+			}
+		}
+		return nil
+	})
+	n.requireCoverage(true)
+}

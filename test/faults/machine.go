@@ -1,0 +1,87 @@
+// Package faults runs the workload against a cluster while it injects faults, and then
+// checks that the cluster heals and frees its space. docs/testing.md describes it.
+package faults
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/node"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/test/faults/diskfault"
+	"github.com/curlew-genomics/cpstore/test/faults/netfault"
+)
+
+// machine is a server with its disk, simulated or real. Calls must not overlap.
+// Those that stop or signal the server have no effect if it is stopped.
+type machine interface {
+	getConfig() config.Server
+	setRules(rules) error
+	// start has no effect if the server is running.
+	start() error
+	kill()
+	shutDown()
+	// cutPower drops each unsynced page with probability 1 - survivalProbability.
+	cutPower(survivalProbability float64) error
+	setPaused(isPaused bool)
+	// getExit returns why the server has stopped by itself, or nil.
+	getExit() error
+	// These three require a stopped server.
+	saveDisk() error
+	restoreDisk() error
+	emptyDisk() error
+	getFileSystem() filesystem.FS
+	measureBytes() (int64, error)
+}
+
+// cluster is what the harness needs of a running cluster.
+type cluster struct {
+	machines []machine
+	// newClientConfig returns an administrator's configuration for a client on the named host.
+	newClientConfig func(host string) client.Config
+	getNetwork      func(host string) rpc.Network
+	settings        config.Settings
+}
+
+// rules are the faults that one process injects into itself.
+type rules struct {
+	Links       map[string]netfault.Rule
+	Disk        diskfault.Rules
+	ClockOffset time.Duration
+}
+
+func (r *rules) modifyLink(address string, modify func(*netfault.Rule)) {
+	rule := r.Links[address]
+	modify(&rule)
+	r.Links[address] = rule
+}
+
+// injector applies rules inside a process.
+type injector struct {
+	links       *netfault.Links
+	disk        *diskfault.Disk
+	clockOffset atomic.Int64
+}
+
+func newInjector() *injector { return &injector{links: netfault.NewLinks(), disk: diskfault.NewDisk()} }
+
+func (i *injector) setRules(next rules) error {
+	i.links.SetRules(next.Links)
+	i.disk.SetRules(next.Disk)
+	i.clockOffset.Store(int64(next.ClockOffset))
+	return nil
+}
+
+func (i *injector) readWallClock() time.Time {
+	return time.Now().Add(time.Duration(i.clockOffset.Load()))
+}
+
+// wrapEnvironment takes a nil journal for a file system that drops unsynced writes by itself.
+func (i *injector) wrapEnvironment(environment *node.Environment, journal *diskfault.Journal) {
+	environment.FS = i.disk.Wrap(environment.FS, journal)
+	environment.Network = i.links.Wrap(environment.Network)
+	environment.WallClock = i.readWallClock
+}

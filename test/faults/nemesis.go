@@ -1,0 +1,210 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/test/faults/workload"
+	"github.com/curlew-genomics/cpstore/test/history"
+)
+
+// burstCallCount is the number of calls around each change when the workers otherwise pause.
+const burstCallCount = 60
+
+// ListFaultKinds returns the names of all faults.
+func ListFaultKinds() []string { return slices.Sorted(maps.Keys(plansByKind)) }
+
+// nemesis injects faults in rounds. A round has one to three overlapping faults, and ends once the cluster commits writes again.
+type nemesis struct {
+	*run
+	cluster cluster
+	hosts   []*host
+	random  *rand.Rand
+	kinds   []string
+	// maxShortDuration bounds the faults that do not outlast the leases.
+	maxShortDuration time.Duration
+
+	roundFaultCount    int
+	roundDamageTargets []*host
+}
+
+func (n *nemesis) listHosts(role string) []*host {
+	return slices.DeleteFunc(slices.Clone(n.hosts), func(listed *host) bool { return listed.Role != role })
+}
+
+func (n *nemesis) listServers() []*host {
+	return slices.DeleteFunc(slices.Clone(n.hosts), func(listed *host) bool { return listed.machine == nil })
+}
+
+func (n *nemesis) mayBeUnreadable(start time.Time) bool {
+	impaired := slices.DeleteFunc(n.listHosts(config.RoleStorage), func(listed *host) bool { return !listed.wasImpairedSince(start) })
+	return len(impaired) > int(n.cluster.settings.ParityFragments)
+}
+
+// injectFaults runs rounds until duration has passed, ctx ends or a promise is broken.
+func (n *nemesis) injectFaults(ctx context.Context, duration time.Duration) {
+	for start := time.Now(); time.Since(start) < duration && ctx.Err() == nil && !n.hasViolation(); {
+		n.runRound()
+		n.recoverCluster()
+		if damaged := filterDamagedHosts(n.hosts); len(damaged) > 0 && n.random.IntN(2) == 0 {
+			n.healDamage()
+		}
+		time.Sleep(drawLogUniform(n.random, n.maxShortDuration/50, n.maxShortDuration/2))
+	}
+}
+
+func (n *nemesis) runRound() {
+	n.roundFaultCount, n.roundDamageTargets = 1+n.random.IntN(3), nil
+	// One round in eight outlasts the read lease and the stage timeout, and half of those the repair delay.
+	settings := n.cluster.settings
+	longDuration := pickElement(n.random, settings.ReadLease.Duration*5/3, settings.RepairDelay.Duration*4/3)
+	isLong := n.random.IntN(8) == 0
+	var faults []*fault
+	for index := range n.roundFaultCount {
+		planned := &fault{nemesis: n, kind: pickElement(n.random, n.kinds...), random: rand.New(rand.NewPCG(n.random.Uint64(), 0))}
+		planned.delay = drawLogUniform(n.random, time.Millisecond, n.maxShortDuration/2)
+		if planned.duration = drawLogUniform(n.random, n.maxShortDuration/30, n.maxShortDuration); isLong && index == 0 {
+			planned.duration = longDuration
+		}
+		if plansByKind[planned.kind](planned); planned.inject != nil {
+			faults = append(faults, planned)
+		}
+	}
+	for _, planned := range faults {
+		if planned.prepare != nil {
+			n.reportFaultError(planned, planned.prepare())
+		}
+	}
+	var running sync.WaitGroup
+	for _, planned := range faults {
+		n.faultCounts[planned.kind]++
+		running.Go(func() { n.runFault(planned) })
+	}
+	running.Wait()
+}
+
+func (n *nemesis) runFault(f *fault) {
+	var names []string
+	for _, target := range f.targets {
+		names = append(names, target.Name)
+	}
+	for index, step := range []func() error{f.inject, f.undo} {
+		time.Sleep([]time.Duration{f.delay, f.duration}[index])
+		n.workload.StartBurst(burstCallCount)
+		time.Sleep(drawLogUniform(f.random, time.Millisecond, 10*time.Millisecond))
+		n.logger.Info([]string{"inject", "undo"}[index], "fault", f.kind, "targets", names, "duration", f.duration.Round(time.Millisecond))
+		n.reportFaultError(f, step())
+	}
+}
+
+func (n *nemesis) reportFaultError(f *fault, err error) {
+	if err != nil {
+		n.workload.AddViolation(history.Contract, "during the fault %s: %v", f.kind, err)
+	}
+}
+
+// superviseServers starts the servers that are down. Only a disk fault excuses an exit.
+// A corrupted server that keeps failing gets an empty disk.
+func (n *nemesis) superviseServers() {
+	for _, server := range n.listServers() {
+		err := server.runExclusively(func() error {
+			exit := errors.Join(server.machine.getExit(), server.machine.start())
+			if exit == nil {
+				return nil
+			}
+			n.logger.Info("exited", "node", server.Name, "error", exit)
+			server.machine.kill()
+			if server.isCorrupted && n.random.IntN(3) == 0 {
+				n.faultCounts["(disk replaced after an exit)"]++
+				if err := server.machine.emptyDisk(); err != nil {
+					return err
+				}
+			}
+			if errors.Is(exit, errCrashed) || !server.isCorrupted && !server.hasDiskErrors {
+				return exit
+			}
+			_ = server.machine.start() // The next call reports a failure.
+			return nil
+		})
+		if err != nil {
+			n.workload.AddViolation(history.Contract, "node %s: %v", server.Name, err)
+		}
+	}
+}
+
+// recoverCluster requires that every group elects a leader and that a write commits, now that no fault is active.
+func (n *nemesis) recoverCluster() {
+	start := time.Now()
+	n.waitUntil(history.Progress, recoveryTimeout, func(ctx context.Context) error {
+		n.superviseServers()
+		if n.workload.GetLastCommitTime().Before(start) {
+			n.workload.StartBurst(burstCallCount / 4)
+			return errors.New("no write has committed since the faults ended")
+		}
+		status, err := admin.GetStatus(ctx, n.router)
+		if err == nil && status.LeaderlessShardCount > 0 {
+			err = fmt.Errorf("%d groups have no leader", status.LeaderlessShardCount)
+		}
+		return err
+	})
+	n.maxRecoveryTime = max(n.maxRecoveryTime, time.Since(start))
+	for _, server := range n.hosts {
+		server.updateState(func() { server.hasDiskErrors = false })
+	}
+}
+
+// healDamage waits until the cluster has restored its redundancy, and then allows other servers to be damaged.
+// That must wait for the held commits and slow reads that began before the damage, which fsck cannot see.
+func (n *nemesis) healDamage() {
+	settings := n.cluster.settings
+	settleTime := workload.MaxHoldFactor * max(settings.ReadLease.Duration, settings.StageTimeout.Duration)
+	settled := slices.DeleteFunc(filterDamagedHosts(n.hosts), func(damaged *host) bool {
+		return damaged.Role == config.RoleStorage && time.Since(damaged.damageTime) < settleTime
+	})
+	if len(settled) == 0 {
+		return
+	}
+	for _, damaged := range settled {
+		// Corruption may lie unread in a metadata store for any time, so only a new store is known to be sound.
+		if damaged.Role == config.RoleMetadata && damaged.isCorrupted {
+			n.replaceDisk(damaged)
+		}
+	}
+	if n.waitUntilHealthy(n.operateCluster) {
+		for _, healed := range settled {
+			healed.updateState(func() { healed.damageTime, healed.isCorrupted, healed.impairmentEnd = time.Time{}, false, time.Now() })
+		}
+	}
+}
+
+// operateCluster does what the docs leave to an operator: it restarts servers, and replaces a corrupted disk that is offline.
+func (n *nemesis) operateCluster(status *admin.Status) {
+	n.superviseServers()
+	if status == nil {
+		return
+	}
+	for _, reported := range status.Nodes {
+		index := slices.IndexFunc(n.hosts, func(listed *host) bool { return listed.Name == reported.Name })
+		if n.hosts[index].isCorrupted && !reported.IsDown && !slices.ContainsFunc(reported.Disks, func(disk admin.DiskStatus) bool { return !disk.IsOffline }) &&
+			reported.Role == config.RoleStorage && time.Since(n.hosts[index].damageTime) > offlineDiskTimeout {
+			n.faultCounts["(disk replaced while offline)"]++
+			n.replaceDisk(n.hosts[index])
+		}
+	}
+}
+
+func (n *nemesis) replaceDisk(server *host) {
+	n.logger.Info("replace disk", "node", server.Name)
+	if err := server.runExclusively(server.stopServer, server.machine.emptyDisk, server.machine.start); err != nil {
+		n.workload.AddViolation(history.Contract, "replace the disk of %s: %v", server.Name, err)
+	}
+	server.updateState(func() { server.damageTime, server.isCorrupted = time.Now(), false })
+}

@@ -1,0 +1,119 @@
+package netfault
+
+import (
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// windowBytes is how much a connection holds back before Write blocks.
+const windowBytes = 1 << 20
+
+// connection allows one Read and one Write at a time.
+type connection struct {
+	net.Conn
+	links      *Links
+	address    string
+	duplicator duplicator
+	closed     chan struct{}
+	dequeued   chan struct{}
+
+	mutex sync.Mutex
+	// While queue is not empty, a goroutine delivers it and owns the closing of Conn.
+	queue       []segment
+	queuedBytes int
+	isClosed    bool
+}
+
+type segment struct {
+	data    []byte
+	dueTime time.Time
+}
+
+func (c *connection) Read(data []byte) (int, error) {
+	count, err := c.Conn.Read(data)
+	rule, isOpen := c.links.waitForRule(c.address, c.closed, func(rule Rule) bool { return !rule.IsReceiveBlocked })
+	if !isOpen {
+		return 0, net.ErrClosed
+	}
+	if rule.LossProbability > 0 && rand.Float64() < rule.LossProbability {
+		c.Close()
+		return 0, syscall.ECONNRESET
+	}
+	c.duplicator.observeReceived(data[:count])
+	return count, err
+}
+
+func (c *connection) Write(data []byte) (int, error) {
+	rule := c.links.rules.Load().byAddress[c.address]
+	sent := data
+	if duplicates := c.duplicator.observeSent(data, rule); len(duplicates) > 0 {
+		sent = slices.Concat(data, duplicates)
+	}
+	c.mutex.Lock()
+	for c.queuedBytes >= windowBytes && !c.isClosed {
+		c.mutex.Unlock()
+		select {
+		case <-c.dequeued:
+		case <-c.closed:
+		}
+		c.mutex.Lock()
+	}
+	if c.isClosed {
+		c.mutex.Unlock()
+		return 0, net.ErrClosed
+	}
+	if len(c.queue) == 0 && !rule.IsSendBlocked && rule.SendDelay == 0 {
+		c.mutex.Unlock()
+		count, err := c.Conn.Write(sent)
+		return min(count, len(data)), err
+	}
+	defer c.mutex.Unlock()
+	c.queue, c.queuedBytes = append(c.queue, segment{slices.Clone(sent), time.Now().Add(rule.SendDelay)}), c.queuedBytes+len(sent)
+	if len(c.queue) == 1 {
+		go c.deliverQueue(c.queue[0])
+	}
+	return len(data), nil
+}
+
+func (c *connection) deliverQueue(next segment) {
+	for isEmpty := false; !isEmpty; {
+		time.Sleep(time.Until(next.dueTime))
+		c.links.waitForRule(c.address, nil, func(rule Rule) bool { return !rule.IsSendBlocked })
+		// The caller's deadline applied to its Write, which has returned.
+		_ = c.Conn.SetWriteDeadline(time.Now().Add(time.Minute))
+		_, err := c.Conn.Write(next.data)
+		_ = c.Conn.SetWriteDeadline(time.Time{})
+		c.mutex.Lock()
+		c.queue[0], c.queue, c.queuedBytes = segment{}, c.queue[1:], c.queuedBytes-len(next.data)
+		if isEmpty = len(c.queue) == 0; !isEmpty {
+			next = c.queue[0]
+		}
+		if err != nil || isEmpty && c.isClosed {
+			c.Conn.Close()
+		}
+		c.mutex.Unlock()
+		select {
+		case c.dequeued <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Close leaves the held-back bytes in transit.
+func (c *connection) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return net.ErrClosed
+	}
+	c.isClosed = true
+	close(c.closed)
+	if len(c.queue) > 0 {
+		return c.SetReadDeadline(time.Now())
+	}
+	return c.Conn.Close()
+}

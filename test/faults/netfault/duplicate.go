@@ -1,0 +1,131 @@
+package netfault
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+// The layout of docs/formats/wire.md.
+const (
+	handshakeMagic        = "CPST"
+	handshakeHeaderBytes  = 8
+	handshakeMessageCount = 2
+	frameHeaderBytes      = 20
+	callIDOffset          = 12
+	kindRequest           = 1
+	kindOneWay            = 2
+	kindReply             = 3
+	kindError             = 4
+)
+
+const maxHeldDuplicateCount = 256
+
+// frameScanner finds the frames in one direction of a connection.
+type frameScanner struct {
+	handshakeCount int
+	isForeign      bool
+	header         []byte
+	remainingBytes int
+}
+
+func (s *frameScanner) isAtBoundary() bool {
+	return s.handshakeCount == handshakeMessageCount && len(s.header) == 0 && s.remainingBytes == 0
+}
+
+// scan passes on each frame's header, and then the pieces of its body.
+func (s *frameScanner) scan(data []byte, onHeader, onBody func([]byte)) {
+	for len(data) > 0 && !s.isForeign {
+		if count := min(s.remainingBytes, len(data)); count > 0 {
+			onBody(data[:count])
+			data, s.remainingBytes = data[count:], s.remainingBytes-count
+			continue
+		}
+		headerBytes := frameHeaderBytes
+		if s.handshakeCount < handshakeMessageCount {
+			headerBytes = handshakeHeaderBytes
+		}
+		count := min(headerBytes-len(s.header), len(data))
+		if s.header, data = append(s.header, data[:count]...), data[count:]; len(s.header) < headerBytes {
+			return
+		}
+		if headerBytes == handshakeHeaderBytes {
+			s.handshakeCount++
+			s.isForeign, s.remainingBytes = string(s.header[:4]) != handshakeMagic, int(binary.BigEndian.Uint16(s.header[6:]))
+		} else {
+			s.remainingBytes = int(binary.BigEndian.Uint32(s.header[4:])) + int(binary.BigEndian.Uint32(s.header[8:]))
+			onHeader(s.header)
+		}
+		s.header = s.header[:0]
+	}
+}
+
+type duplicate struct {
+	frame   []byte
+	dueTime time.Time
+	// awaitedCallID is 0 once the duplicate may be sent.
+	awaitedCallID uint64
+}
+
+// duplicator repeats one-way frames and answered requests. It never repeats a refused request:
+// a refusal promises that the request has no effect, and neither TCP nor a client would send it again.
+type duplicator struct {
+	mutex          sync.Mutex
+	sent, received frameScanner
+	held           []*duplicate
+	// copying receives the body of the frame that is being sent.
+	copying *duplicate
+}
+
+// observeSent returns the duplicates to send after data.
+func (d *duplicator) observeSent(data []byte, rule Rule) (frames []byte) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.sent.scan(data, func(header []byte) {
+		d.copying = nil
+		kind := binary.BigEndian.Uint16(header)
+		if rule.DuplicateProbability == 0 || kind > kindOneWay || len(d.held) == maxHeldDuplicateCount || rand.Float64() >= rule.DuplicateProbability {
+			return
+		}
+		d.copying = &duplicate{frame: slices.Clone(header), dueTime: time.Now().Add(time.Duration(math.Pow(rand.Float64(), 4) * float64(rule.MaxDuplicateDelay)))}
+		if kind == kindRequest {
+			d.copying.awaitedCallID = binary.BigEndian.Uint64(header[callIDOffset:])
+		}
+		// The caller ignores the answer to a call that it never made.
+		binary.BigEndian.PutUint64(d.copying.frame[callIDOffset:], math.MaxUint64)
+		d.held = append(d.held, d.copying)
+	}, func(body []byte) {
+		if d.copying != nil {
+			d.copying.frame = append(d.copying.frame, body...)
+		}
+	})
+	if len(d.held) > 0 && d.sent.isAtBoundary() {
+		now := time.Now()
+		d.held = slices.DeleteFunc(d.held, func(held *duplicate) bool {
+			isDue := held.awaitedCallID == 0 && !now.Before(held.dueTime)
+			if isDue {
+				frames = append(frames, held.frame...)
+			}
+			return isDue
+		})
+	}
+	return frames
+}
+
+func (d *duplicator) observeReceived(data []byte) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.received.scan(data, func(header []byte) {
+		kind, callID := binary.BigEndian.Uint16(header), binary.BigEndian.Uint64(header[callIDOffset:])
+		index := slices.IndexFunc(d.held, func(held *duplicate) bool { return held.awaitedCallID == callID })
+		switch {
+		case index >= 0 && kind == kindReply:
+			d.held[index].awaitedCallID = 0
+		case index >= 0 && kind == kindError:
+			d.held = slices.Delete(d.held, index, index+1)
+		}
+	}, func([]byte) {})
+}

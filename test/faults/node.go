@@ -1,0 +1,81 @@
+package faults
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/node"
+	"github.com/curlew-genomics/cpstore/test/faults/diskfault"
+)
+
+const controlPollInterval = 20 * time.Millisecond
+
+// control is the file through which the harness injects faults into a node's process.
+type control struct {
+	Rules               rules
+	IsPowerCut          bool
+	SurvivalProbability float64
+}
+
+func getControlPath(dataDirectory string) string { return dataDirectory + ".faults" }
+
+// controlledNode applies a control file to this process.
+type controlledNode struct {
+	*injector
+	journal  *diskfault.Journal
+	logger   *slog.Logger
+	path     string
+	contents []byte
+}
+
+// RunNode runs the server of a configuration file as `cpstore node` does, on a
+// network, a disk and a clock that obey the control file next to its data directory.
+func RunNode(configPath string) error {
+	nodeConfig, err := config.LoadNode(configPath)
+	if err != nil {
+		return err
+	}
+	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	controlled := &controlledNode{injector: newInjector(), journal: diskfault.NewJournal(), logger: logger, path: getControlPath(nodeConfig.DataDirectory)}
+	if err := controlled.applyControlFile(); err != nil {
+		return err
+	}
+	go func() {
+		for range time.Tick(controlPollInterval) {
+			if err := controlled.applyControlFile(); err != nil {
+				panic(err)
+			}
+		}
+	}()
+	environment := node.NewEnvironment(logger)
+	controlled.wrapEnvironment(&environment, controlled.journal)
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	return node.Run(ctx, nodeConfig, environment)
+}
+
+func (n *controlledNode) applyControlFile() error {
+	contents, err := os.ReadFile(n.path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && bytes.Equal(contents, n.contents) {
+		return nil
+	}
+	var next control
+	if err := errors.Join(err, json.Unmarshal(contents, &next)); err != nil {
+		return err
+	}
+	if n.contents = contents; !next.IsPowerCut {
+		return n.setRules(next.Rules)
+	}
+	writeCount, err := n.journal.CutPower(next.SurvivalProbability)
+	n.logger.Info("power cut", "unsynced_write_count", writeCount, "error", err)
+	return syscall.Kill(os.Getpid(), syscall.SIGKILL)
+}

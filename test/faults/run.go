@@ -1,0 +1,168 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/routing"
+	"github.com/curlew-genomics/cpstore/test/faults/workload"
+	"github.com/curlew-genomics/cpstore/test/history"
+)
+
+const (
+	bucketName = "faults"
+	// recoveryTimeout bounds the time from the end of a round's faults to the next commit.
+	recoveryTimeout = time.Minute
+	// offlineDiskTimeout leaves a corrupted disk the time to rebuild its index.
+	offlineDiskTimeout = 15 * time.Second
+	// timerSlack stands in for the delays that do not shrink with the cluster's timers.
+	timerSlack = time.Minute
+)
+
+// Report is the result of one run.
+type Report struct {
+	Seed     uint64 `json:"seed"`
+	Topology string `json:"topology,omitempty"`
+	workload.Report
+	// FaultCount is the sum of FaultCounts, without the operator's actions in parentheses.
+	FaultCount         int            `json:"fault_count"`
+	FaultCounts        map[string]int `json:"fault_counts"`
+	MaxRecoverySeconds float64        `json:"max_recovery_seconds"`
+	// ReclamationSeconds is the time from the end of the workload until no orphan was left.
+	ReclamationSeconds float64 `json:"reclamation_seconds"`
+}
+
+// run holds what every kind of run shares.
+type run struct {
+	logger   *slog.Logger
+	router   *routing.Router
+	settings config.Settings
+	workload *workload.Workload
+
+	faultCounts                      map[string]int
+	maxRecoveryTime, reclamationTime time.Duration
+}
+
+func (r *run) hasViolation() bool {
+	select {
+	case <-r.workload.Violated():
+		return true
+	default:
+		return false
+	}
+}
+
+// waitUntil calls check at growing intervals until it returns nil, or another promise is broken. A timeout breaks promise.
+func (r *run) waitUntil(promise history.Promise, timeout time.Duration, check func(context.Context) error) bool {
+	for start := time.Now(); !r.hasViolation(); {
+		ctx, cancel := context.WithTimeout(context.Background(), timeout/4)
+		err := check(ctx)
+		cancel()
+		elapsed := time.Since(start)
+		if err == nil {
+			return true
+		} else if elapsed >= timeout {
+			r.workload.AddViolation(promise, "after %s: %v", elapsed.Round(time.Second), err)
+			break
+		}
+		time.Sleep(min(50*time.Millisecond+elapsed/8, timeout-elapsed))
+	}
+	return false
+}
+
+// waitUntilHealthy requires full redundancy, with every byte verified. operate gets each status, or nil.
+func (r *run) waitUntilHealthy(operate func(*admin.Status)) bool {
+	r.logger.Info("wait until healthy")
+	return r.waitUntil(history.Healing, 2*r.settings.RepairDelay.Duration+3*timerSlack, func(ctx context.Context) error {
+		status, err := admin.GetStatus(ctx, r.router)
+		if operate(status); err != nil {
+			return err
+		}
+		if status.UnderReplicatedShardCount > 0 || status.DownNodeCount > 0 || status.Capacity.OfflineDiskCount > 0 || status.Repair.DrainingDiskCount > 0 {
+			return fmt.Errorf("%d groups are under-replicated, %d nodes are down, %d disks are offline and %d are draining",
+				status.UnderReplicatedShardCount, status.DownNodeCount, status.Capacity.OfflineDiskCount, status.Repair.DrainingDiskCount)
+		}
+		result, err := admin.CheckCluster(ctx, r.router, admin.CheckOptions{VerifyData: true})
+		if err == nil && (result.DegradedStripeCount > 0 || result.UnreadableObjectCount > 0 || len(result.UnreachableDisks) > 0) {
+			err = fmt.Errorf("fsck found %+v", *result)
+		}
+		return err
+	})
+}
+
+// getReclamationLimit returns the 15 minutes of the promise at the default timers.
+func (r *run) getReclamationLimit() time.Duration {
+	return max(3*max(r.settings.StageTimeout.Duration, r.settings.ReadLease.Duration), timerSlack)
+}
+
+// waitForReclamation requires that no orphan outlives the limit, counted from stopTime.
+// isExclusive means that the workload was the only user, so no fragment at all may remain.
+func (r *run) waitForReclamation(stopTime time.Time, isExclusive bool) {
+	r.logger.Info("wait for reclamation")
+	deletionTime := time.Now()
+	waitForFsck := func(start time.Time, isClean func(*admin.CheckResult) bool) {
+		r.waitUntil(history.Reclamation, max(r.getReclamationLimit()-time.Since(start), timerSlack/2), func(ctx context.Context) error {
+			result, err := admin.CheckCluster(ctx, r.router, admin.CheckOptions{})
+			if err == nil && (!isClean(result) || len(result.UnreachableDisks) > 0) {
+				err = fmt.Errorf("fsck found %+v", *result)
+			}
+			return err
+		})
+	}
+	waitForFsck(stopTime, func(result *admin.CheckResult) bool { return result.OrphanFragmentCount == 0 })
+	if r.reclamationTime = time.Since(stopTime); isExclusive {
+		waitForFsck(deletionTime, func(result *admin.CheckResult) bool { return result.ObjectCount == 0 && result.FragmentCount == 0 })
+	}
+}
+
+// requireCoverage fails a run in which a basic kind of call never succeeded.
+func (r *run) requireCoverage(hasGateways bool) {
+	names := []string{"put: committed", "conditional put: committed", "delete: committed", "get: found", "range get: found", "stat: found", "list: found"}
+	if hasGateways {
+		names = append(names, "s3 put: committed", "s3 get: found")
+	}
+	counts := r.workload.GetReport().Counts
+	for _, name := range names {
+		if counts[name] == 0 && !r.hasViolation() {
+			r.workload.AddViolation(history.Progress, "no call had the result %q", name)
+		}
+	}
+}
+
+func (r *run) buildReport(seed uint64) Report {
+	report := Report{
+		Seed: seed, Report: r.workload.GetReport(), FaultCounts: r.faultCounts,
+		MaxRecoverySeconds: r.maxRecoveryTime.Seconds(), ReclamationSeconds: r.reclamationTime.Seconds(),
+	}
+	for kind, count := range r.faultCounts {
+		if !strings.HasPrefix(kind, "(") {
+			report.FaultCount += count
+		}
+	}
+	return report
+}
+
+func listEndpoints(clientConfig client.Config, addresses []string) (endpoints []*url.URL) {
+	scheme := "http"
+	if clientConfig.CACertificate != "" {
+		scheme = "https"
+	}
+	for _, address := range addresses {
+		endpoints = append(endpoints, &url.URL{Scheme: scheme, Host: address})
+	}
+	return endpoints
+}
+
+func listClientNames(count int) (names []string) {
+	for index := range count {
+		names = append(names, fmt.Sprintf("client-%d", index+1))
+	}
+	return names
+}

@@ -1,0 +1,138 @@
+package workload
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/payload"
+	"github.com/curlew-genomics/cpstore/test/history"
+)
+
+const (
+	keysPerGroup  = 8
+	hotGroupCount = 8
+	zipfExponent  = 1.1
+)
+
+// key is an object name with its history.
+type key struct {
+	name  string
+	group *group
+	// seenVersion is the version of the latest reply, which conditions and waits name.
+	seenVersion atomic.Uint64
+
+	mutex      sync.Mutex
+	operations []history.Operation
+	usedSizes  map[int64]bool
+}
+
+// reserveSize returns the first size from size on that no other put of the key has.
+func (k *key) reserveSize(size int64) int64 {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for k.usedSizes[size] {
+		size++
+	}
+	k.usedSizes[size] = true
+	return size
+}
+
+// getContent derives a put's bytes from its write ID, so a reader can verify any range.
+func (k *key) getContent(writeID client.WriteID, size int64) payload.Value {
+	return payload.Value{KeyHash: xxh3.HashString(k.name), Seed: xxh3.Hash(writeID[:]), Size: size}
+}
+
+func (k *key) getOperations() []history.Operation {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return slices.Clone(k.operations)
+}
+
+// group is the keys under one prefix. It is hot for a number of calls, then cold for
+// a while, and then retired, which bounds the histories and the stored bytes.
+type group struct {
+	prefix string
+	keys   [keysPerGroup]*key
+	// remainingCallCount is guarded by keySpace.mutex.
+	remainingCallCount int
+	userCount          atomic.Int64
+}
+
+// keySpace hands out keys. Hot groups, and the keys in a group, follow a Zipf distribution.
+type keySpace struct {
+	prefix            string
+	maxColdGroupCount int
+
+	mutex      sync.Mutex
+	hotGroups  [hotGroupCount]*group
+	coldGroups []*group
+	groupCount int
+}
+
+func (s *keySpace) newGroupLocked(random *rand.Rand) *group {
+	s.groupCount++
+	created := &group{prefix: fmt.Sprintf("%s%07d/", s.prefix, s.groupCount), remainingCallCount: 16 << random.IntN(8)}
+	for index := range created.keys {
+		created.keys[index] = &key{name: fmt.Sprintf("%sk%d", created.prefix, index), group: created, usedSizes: map[int64]bool{}}
+	}
+	return created
+}
+
+// acquireKey returns a key whose group is not retired before releaseKey. One key in eight is cold.
+func (s *keySpace) acquireKey(random *rand.Rand, zipf *rand.Zipf) (acquired *key, isCold bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var chosen *group
+	if isCold = len(s.coldGroups) > 0 && random.IntN(8) == 0; isCold {
+		chosen = s.coldGroups[random.IntN(len(s.coldGroups))]
+	} else {
+		slot := &s.hotGroups[zipf.Uint64()%hotGroupCount]
+		if *slot == nil {
+			*slot = s.newGroupLocked(random)
+		}
+		chosen = *slot
+		if chosen.remainingCallCount--; chosen.remainingCallCount == 0 {
+			s.coldGroups, *slot = append(s.coldGroups, chosen), nil
+		}
+	}
+	chosen.userCount.Add(1)
+	return chosen.keys[zipf.Uint64()%keysPerGroup], isCold
+}
+
+func releaseKey(released *key) { released.group.userCount.Add(-1) }
+
+// takeSurplusGroup removes an unused cold group if there are too many, or returns nil.
+// It prefers recent ones, so some objects live through the whole run.
+func (s *keySpace) takeSurplusGroup(random *rand.Rand) *group {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.coldGroups) <= s.maxColdGroupCount {
+		return nil
+	}
+	index := len(s.coldGroups) - 1 - int(float64(len(s.coldGroups))*math.Pow(random.Float64(), 8)*random.Float64())
+	taken := s.coldGroups[index]
+	if taken.userCount.Load() > 0 {
+		return nil
+	}
+	s.coldGroups = slices.Delete(s.coldGroups, index, index+1)
+	return taken
+}
+
+func (s *keySpace) addColdGroup(added *group) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.coldGroups = append(s.coldGroups, added)
+}
+
+func (s *keySpace) listGroups() []*group {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(slices.Concat(s.coldGroups, s.hotGroups[:]), func(listed *group) bool { return listed == nil })
+}

@@ -1,0 +1,176 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/buffer"
+	"github.com/curlew-genomics/cpstore/internal/payload"
+	"github.com/curlew-genomics/cpstore/test/history"
+)
+
+// recordLookup ends a call that describes one version, and reports an undocumented error.
+func (w *Workload) recordLookup(k *key, variant string, operation history.Operation, info client.ObjectInfo, err error) history.Result {
+	w.endCall(&operation)
+	switch operation.Result = history.Unknown; {
+	case err == nil:
+		operation.Result, operation.Version, operation.WriteID, operation.Size = history.Found, info.Version, info.WriteID, info.Size
+	case errors.Is(err, client.ErrNotFound) && operation.Kind != history.Wait:
+		operation.Result = history.Absent
+	case !errors.Is(err, client.ErrInvalidRange):
+		w.judgeReadError(k, time.UnixMilli(operation.CallUnixMs), false, err)
+	}
+	w.recordCall(k, variant, operation, err)
+	return operation.Result
+}
+
+// judgeReadError reports a failure that no fault excuses. isLive means that the reader could always reach its shard.
+func (w *Workload) judgeReadError(k *key, start time.Time, isLive bool, err error) {
+	switch {
+	case isAnyOf(err, payload.ErrWrongContent, client.ErrChecksumMismatch):
+		w.AddViolation(history.Integrity, "read of %s: %v", k.name, err)
+	case errors.Is(err, client.ErrReadLeaseExpired):
+		w.countEvent("read lease expired")
+		if isLive || time.Since(start) < w.options.Settings.ReadLease.Duration {
+			w.AddViolation(history.Retention, "a live read of %s failed after %s: %v", k.name, time.Since(start), err)
+		}
+	case errors.Is(err, client.ErrUnreadable) && !isAnyOf(err, context.DeadlineExceeded, context.Canceled):
+		w.countEvent("unreadable")
+		if !w.options.MayBeUnreadable(start) {
+			w.AddViolation(history.Durability, "read of %s with at most m storage servers impaired: %v", k.name, err)
+		}
+	case !isAnyOf(err, client.ErrUnavailable, client.ErrOutcomeUnknown, client.ErrClosed, context.DeadlineExceeded, context.Canceled):
+		w.AddViolation(history.Contract, "read of %s: %v", k.name, err)
+	}
+}
+
+func (w *Workload) runRead(random *rand.Rand, k *key, byteRange *client.Range) {
+	caller := w.pickSession(random)
+	ctx, cancel := caller.newCallContext(random)
+	defer cancel()
+	_, _ = w.readObject(ctx, caller.pickStore(random), k, byteRange) // The result is in the history.
+}
+
+// readObject gets an object or a range, and verifies every byte. An absent key is no error.
+func (w *Workload) readObject(ctx context.Context, target store, k *key, byteRange *client.Range) (isFound bool, err error) {
+	start, operation := time.Now(), w.startCall(history.Operation{Kind: history.Get}, target)
+	info, body, err := target.open(ctx, k.name, byteRange)
+	variant, offset, end := "get", int64(0), info.Size
+	if byteRange != nil {
+		variant, offset, end = "range get", byteRange.Offset, min(byteRange.Offset+byteRange.Length, info.Size)
+	}
+	if w.recordLookup(k, variant, operation, info, err) == history.Absent {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer body.Close()
+	if err = verifyBody(body, k.getContent(info.WriteID, info.Size), offset, end); err != nil {
+		w.countEvent("interrupted body")
+		w.judgeReadError(k, start, false, errors.Join(fmt.Errorf("version %d: %w", info.Version, err), ctx.Err()))
+	}
+	return true, err
+}
+
+// verifyBody checks that body is the range [offset, end) of content.
+func verifyBody(body io.Reader, content payload.Value, offset, end int64) error {
+	scratch := buffer.Get(128 << 10)
+	defer scratch.Release()
+	verifier := payload.NewVerifier(content, offset)
+	_, err := io.CopyBuffer(verifier, body, scratch.Bytes)
+	if verifier.Offset() > end || err == nil && verifier.Offset() < end {
+		return fmt.Errorf("%w: the range [%d, %d) ended at offset %d", payload.ErrWrongContent, offset, end, verifier.Offset())
+	}
+	return err
+}
+
+// runSlowRead reads one version in pieces over several leases. A stat before each piece tells
+// whether the client can reach the shard: one that could throughout must keep its lease.
+func (w *Workload) runSlowRead(random *rand.Rand, k *key) {
+	const piecesPerLease = 8
+	caller, lease := w.pickSession(random), w.options.Settings.ReadLease.Duration
+	pieceCount := int64(piecesPerLease + random.IntN(piecesPerLease*(MaxHoldFactor-1)))
+	ctx, cancel := context.WithTimeout(caller.ctx, MaxHoldFactor*lease+longTimeout)
+	defer cancel()
+	start, operation := time.Now(), w.startCall(history.Operation{Kind: history.Get}, caller.native)
+	reader, err := caller.native.Get(ctx, w.options.Bucket, k.name, client.GetOptions{})
+	var info client.ObjectInfo
+	if err == nil {
+		defer reader.Close()
+		info = reader.Info()
+	}
+	if w.recordLookup(k, "slow get", operation, info, err) != history.Found {
+		return
+	}
+	isLive, lastProbeTime := true, start
+	for index := range pieceCount {
+		if !w.sleep(lease / piecesPerLease) {
+			return
+		}
+		probeTime := time.Now()
+		isLive = w.statKey(ctx, caller.native, k).IsDefinite() && isLive && time.Since(lastProbeTime) < lease/3
+		lastProbeTime = probeTime
+		offset, end := info.Size*index/pieceCount, info.Size*(index+1)/pieceCount
+		if err := verifyBody(io.NewSectionReader(reader, offset, end-offset), k.getContent(info.WriteID, info.Size), offset, end); err != nil {
+			w.judgeReadError(k, start, isLive && time.Since(lastProbeTime) < lease/3, errors.Join(fmt.Errorf("version %d: %w", info.Version, err), ctx.Err()))
+			return
+		}
+	}
+	if k.seenVersion.Load() != info.Version {
+		w.countEvent("slow get outlived its version")
+	}
+}
+
+func (w *Workload) statKey(ctx context.Context, target store, k *key) history.Result {
+	operation := w.startCall(history.Operation{Kind: history.Stat}, target)
+	info, err := target.stat(ctx, k.name)
+	return w.recordLookup(k, "stat", operation, info, err)
+}
+
+func (w *Workload) runWait(random *rand.Rand, k *key) {
+	caller := w.pickSession(random)
+	ctx, cancel := context.WithTimeout(caller.ctx, time.Second+10*w.options.ThinkTime)
+	defer cancel()
+	operation := w.startCall(history.Operation{Kind: history.Wait, AfterVersion: k.seenVersion.Load()}, caller.native)
+	info, err := caller.native.Wait(ctx, w.options.Bucket, k.name, operation.AfterVersion)
+	w.recordLookup(k, "wait", operation, info, err)
+}
+
+// listPage lists a group from a random key on. The page is an observation of every key in its span.
+func (w *Workload) listPage(ctx context.Context, random *rand.Rand, target store, listed *group) {
+	keys, options := listed.keys[:], client.ListOptions{Prefix: listed.prefix, Limit: 1 + random.IntN(2*keysPerGroup)}
+	if skippedCount := random.IntN(2*keysPerGroup) - keysPerGroup; skippedCount > 0 {
+		keys, options.StartAfter = keys[skippedCount:], keys[skippedCount-1].name
+	}
+	operation := w.startCall(history.Operation{Kind: history.List}, target)
+	page, err := target.list(ctx, options)
+	if err != nil {
+		w.recordLookup(keys[0], "list", operation, client.ObjectInfo{}, err)
+		return
+	}
+	w.endCall(&operation)
+	entries := page.Entries
+	for index, k := range keys {
+		if len(entries) == 0 && page.IsTruncated {
+			break
+		}
+		observed := operation
+		if observed.Result = history.Absent; len(entries) > 0 && entries[0].Key == k.name {
+			observed.Result, observed.Version, observed.WriteID, observed.Size = history.Found, entries[0].Version, entries[0].WriteID, entries[0].Size
+			entries = entries[1:]
+		}
+		if index == 0 {
+			w.recordCall(k, "list", observed, nil)
+		} else {
+			k.addOperation(observed)
+		}
+	}
+	if len(entries) > 0 || len(page.Entries) > options.Limit {
+		w.AddViolation(history.Listing, "the listing %+v has misordered, unknown or surplus keys: %+v", options, page.Entries)
+	}
+}

@@ -1,0 +1,145 @@
+package workload
+
+import (
+	"encoding/json"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/test/history"
+)
+
+const (
+	maxKeptViolationCount = 50
+	checkTimeout          = 5 * time.Minute
+)
+
+// Report is the result of a workload.
+type Report struct {
+	// CallCount includes the calls without a definite reply. CheckedCount has only
+	// the definite replies whose history was checked. A listing counts once.
+	CallCount    int64 `json:"call_count"`
+	CheckedCount int64 `json:"checked_count"`
+	// Counts has the calls by interface, variant and result.
+	Counts         map[string]int64 `json:"counts"`
+	ViolationCount int              `json:"violation_count"`
+	// Violations holds the first ones.
+	Violations []*history.Violation `json:"violations"`
+}
+
+// recorder orders and counts the calls, and collects the violations.
+type recorder struct {
+	outputDirectory string
+	clock           atomic.Int64
+	// violated is closed at the first violation.
+	violated chan struct{}
+
+	mutex  sync.Mutex
+	report Report
+}
+
+func (r *recorder) startCall(operation history.Operation, target store) history.Operation {
+	operation.Client, operation.CallUnixMs, operation.Call = target.getName(), time.Now().UnixMilli(), r.clock.Add(1)
+	return operation
+}
+
+func (r *recorder) endCall(operation *history.Operation) {
+	operation.Return, operation.ReturnUnixMs = r.clock.Add(1), time.Now().UnixMilli()
+}
+
+func (k *key) addOperation(operation history.Operation) {
+	if operation.Version != 0 {
+		k.seenVersion.Store(operation.Version)
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.operations = append(k.operations, operation)
+}
+
+// recordCall adds an ended call to the key's history, and counts it under variant.
+func (r *recorder) recordCall(k *key, variant string, operation history.Operation, err error) {
+	if err != nil && !operation.Result.IsDefinite() {
+		operation.Error = err.Error()
+	}
+	k.addOperation(operation)
+	if strings.HasSuffix(operation.Client, "/s3") {
+		variant = "s3 " + variant
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.CallCount++
+	r.report.Counts[variant+": "+string(operation.Result)]++
+}
+
+func (r *recorder) countEvent(name string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.Counts[name]++
+}
+
+// AddViolation fails the run.
+func (r *recorder) AddViolation(promise history.Promise, format string, arguments ...any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.report.ViolationCount++; r.report.ViolationCount == 1 {
+		close(r.violated)
+	}
+	if len(r.report.Violations) < maxKeptViolationCount {
+		violation := history.NewViolation(promise, format, arguments...)
+		violation.Message = time.Now().UTC().Format("15:04:05.000 ") + violation.Message
+		r.report.Violations = append(r.report.Violations, violation)
+	}
+}
+
+// Violated is closed at the first violation.
+func (r *recorder) Violated() <-chan struct{} { return r.violated }
+
+// GetReport returns the counts and the violations so far.
+func (r *recorder) GetReport() Report {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	report := r.report
+	report.Counts, report.Violations = maps.Clone(report.Counts), slices.Clone(report.Violations)
+	return report
+}
+
+// checkGroup checks the complete histories of a group, and saves those with a violation.
+func (r *recorder) checkGroup(checked *group) {
+	definiteCalls := map[int64]bool{}
+	for _, k := range checked.keys {
+		operations := k.getOperations()
+		if violation := history.CheckKey(operations, checkTimeout); violation != nil {
+			r.AddViolation(violation.Promise, "key %s: %s; history: %s", k.name, violation.Message, r.saveHistory(k, operations))
+		}
+		for _, operation := range operations {
+			if operation.Result.IsDefinite() {
+				definiteCalls[operation.Call] = true
+			}
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.CheckedCount += int64(len(definiteCalls))
+}
+
+// saveHistory writes one operation per line. It returns the file's path, or why there is none.
+func (r *recorder) saveHistory(k *key, operations []history.Operation) string {
+	if r.outputDirectory == "" || r.GetReport().ViolationCount >= maxKeptViolationCount {
+		return "not saved"
+	}
+	var lines []byte
+	for _, operation := range operations {
+		line, _ := json.Marshal(operation) // Every field can be encoded.
+		lines = append(append(lines, line...), '\n')
+	}
+	path := filepath.Join(r.outputDirectory, strings.ReplaceAll(k.name, "/", "-")+".jsonl")
+	if err := os.WriteFile(path, lines, 0o600); err != nil {
+		return err.Error()
+	}
+	return path
+}

@@ -1,0 +1,139 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/test/history"
+)
+
+const (
+	// finalTimeout is how long a healed cluster may fail the final calls of one group.
+	finalTimeout     = time.Minute
+	finalConcurrency = 16
+)
+
+// settleKey resolves each write ID that lacks a complete outcome, and again a sample of the others.
+func (w *Workload) settleKey(ctx context.Context, random *rand.Rand, target nativeStore, k *key) error {
+	isSettledByID := map[client.WriteID]bool{}
+	for _, operation := range k.getOperations() {
+		if operation.Kind == history.Put || operation.Kind == history.Delete || operation.Kind == history.Resolve {
+			isComplete := operation.Result.IsDefinite() && (operation.Result != history.PreconditionFailed || operation.HasPreviousVersion)
+			isSettledByID[operation.WriteID] = isSettledByID[operation.WriteID] || isComplete
+		}
+	}
+	for writeID, isSettled := range isSettledByID {
+		if !isSettled || random.IntN(16) == 0 {
+			if err := w.resolveWrite(ctx, target, k, writeID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// verifyGroup settles the writes of a group that nobody else uses, and reads its objects. It returns their keys.
+func (w *Workload) verifyGroup(random *rand.Rand, verified *group) (presentKeys []*key, err error) {
+	caller := w.pickSession(random)
+	for _, k := range verified.keys {
+		ctx, cancel := context.WithTimeout(caller.ctx, longTimeout)
+		isFound := false
+		if err = w.settleKey(ctx, random, caller.native, k); err == nil {
+			isFound, err = w.readObject(ctx, caller.native, k, nil)
+		}
+		if cancel(); err != nil {
+			return nil, err
+		}
+		if isFound {
+			presentKeys = append(presentKeys, k)
+		}
+	}
+	return presentKeys, nil
+}
+
+// retireGroup verifies a group, deletes its objects and checks its histories. After an error it may be called again.
+func (w *Workload) retireGroup(random *rand.Rand, retired *group) error {
+	presentKeys, err := w.verifyGroup(random, retired)
+	if err != nil {
+		return err
+	}
+	caller := w.pickSession(random)
+	ctx, cancel := context.WithTimeout(caller.ctx, longTimeout)
+	defer cancel()
+	for _, k := range presentKeys {
+		deletion := write{key: k, Operation: history.Operation{Kind: history.Delete, WriteID: caller.native.NewWriteID()}}
+		if result := w.sendWrite(ctx, caller.native, deletion); result != history.Committed {
+			return fmt.Errorf("the delete of %s has the result %s", k.name, result)
+		}
+	}
+	w.checkGroup(retired)
+	return nil
+}
+
+// finishGroups calls finish for each remaining group until it succeeds or finalTimeout has passed.
+func (w *Workload) finishGroups(finish func(*rand.Rand, *group) error) {
+	var calls errgroup.Group
+	calls.SetLimit(finalConcurrency)
+	var hasFailed atomic.Bool
+	for index, remaining := range w.keys.listGroups() {
+		calls.Go(func() error {
+			random, start := rand.New(rand.NewPCG(w.options.Seed, uint64(index))), time.Now()
+			err := finish(random, remaining)
+			for ; err != nil && time.Since(start) < finalTimeout && !hasFailed.Load(); err = finish(random, remaining) {
+				time.Sleep(time.Second)
+			}
+			if err == nil {
+				return nil
+			}
+			hasFailed.Store(true)
+			promise := history.Progress
+			if errors.Is(err, client.ErrUnreadable) {
+				promise = history.Durability
+			}
+			w.AddViolation(promise, "after the faults ended: %v", err)
+			w.checkGroup(remaining)
+			return nil
+		})
+	}
+	_ = calls.Wait() // Failures are violations.
+}
+
+// VerifyObjects resolves the open writes and reads every remaining object. It requires Stop, and returns the object count.
+func (w *Workload) VerifyObjects() int64 {
+	var objectCount atomic.Int64
+	w.finishGroups(func(random *rand.Rand, verified *group) error {
+		presentKeys, err := w.verifyGroup(random, verified)
+		objectCount.Add(int64(len(presentKeys)))
+		return err
+	})
+	return objectCount.Load()
+}
+
+// RetireObjects deletes every remaining object and upload, and checks the remaining histories. It requires Stop.
+func (w *Workload) RetireObjects() {
+	w.finishGroups(w.retireGroup)
+	if err := w.abortUploads(w.sessions[0].Load()); err != nil {
+		w.AddViolation(history.Progress, "abort the unfinished uploads: %v", err)
+	}
+}
+
+func (w *Workload) abortUploads(caller *session) error {
+	for {
+		page, err := caller.native.ListUploads(caller.ctx, w.options.Bucket, client.ListUploadsOptions{Prefix: w.options.Prefix})
+		if err != nil || len(page.Uploads) == 0 {
+			return err
+		}
+		for _, upload := range page.Uploads {
+			if err := caller.native.AbortUpload(caller.ctx, w.options.Bucket, upload.Key, upload.UploadID); err != nil && !errors.Is(err, client.ErrUploadNotFound) {
+				return err
+			}
+		}
+	}
+}
