@@ -60,14 +60,13 @@ func RunExternal(ctx context.Context, options ExternalOptions) (Report, error) {
 	defer r.workload.Close()
 	r.watchProgress(ctx, options.MaxStall)
 	r.workload.Stop()
-	stopTime := time.Now()
 	r.logger.Info("verified the remaining objects", "object_count", r.workload.VerifyObjects())
 	if options.RunsFsck {
+		waitForOrphans := r.watchOrphans()
 		r.waitUntilHealthy(func(*admin.Status) {})
+		waitForOrphans()
 	}
-	if r.workload.RetireObjects(); options.RunsFsck {
-		r.waitForReclamation(stopTime, false)
-	}
+	r.workload.RetireObjects()
 	r.requireCoverage(len(options.S3Addresses) > 0)
 	return r.buildReport(options.Seed), nil
 }

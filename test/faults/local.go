@@ -144,7 +144,7 @@ func (n *nemesis) startWorkload(options Options) (err error) {
 
 func (n *nemesis) finishRun() {
 	n.workload.Stop()
-	stopTime := time.Now()
+	waitForOrphans := n.watchOrphans()
 	n.superviseServers()
 	// The objects must be readable before any repair that the harness prompts or waits for.
 	objectCount := n.workload.VerifyObjects()
@@ -157,7 +157,9 @@ func (n *nemesis) finishRun() {
 		return err
 	})
 	n.workload.RetireObjects()
-	n.waitForReclamation(stopTime, true)
+	n.logger.Info("wait for reclamation")
+	n.waitForFsck(func(result *admin.CheckResult) bool { return result.ObjectCount == 0 && result.FragmentCount == 0 })
+	waitForOrphans()
 	n.waitUntil(history.Reclamation, timerSlack, func(context.Context) error {
 		n.superviseServers()
 		for _, server := range n.listHosts(config.RoleStorage) {

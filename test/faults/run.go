@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
@@ -71,8 +72,10 @@ func (r *run) waitUntil(promise history.Promise, timeout time.Duration, check fu
 		} else if elapsed >= timeout {
 			r.workload.AddViolation(promise, "after %s: %v", elapsed.Round(time.Second), err)
 			break
+		} else if elapsed > timeout/8 {
+			r.logger.Info("still waiting", "promise", promise, "reason", err)
 		}
-		time.Sleep(min(50*time.Millisecond+elapsed/8, timeout-elapsed))
+		time.Sleep(min(50*time.Millisecond+elapsed/8, timeout/32, timeout-elapsed))
 	}
 	return false
 }
@@ -102,24 +105,26 @@ func (r *run) getReclamationLimit() time.Duration {
 	return max(3*max(r.settings.StageTimeout.Duration, r.settings.ReadLease.Duration), timerSlack)
 }
 
-// waitForReclamation requires that no orphan outlives the limit, counted from stopTime.
-// isExclusive means that the workload was the only user, so no fragment at all may remain.
-func (r *run) waitForReclamation(stopTime time.Time, isExclusive bool) {
-	r.logger.Info("wait for reclamation")
-	deletionTime := time.Now()
-	waitForFsck := func(start time.Time, isClean func(*admin.CheckResult) bool) {
-		r.waitUntil(history.Reclamation, max(r.getReclamationLimit()-time.Since(start), timerSlack/2), func(ctx context.Context) error {
-			result, err := admin.CheckCluster(ctx, r.router, admin.CheckOptions{})
-			if err == nil && (!isClean(result) || len(result.UnreachableDisks) > 0) {
-				err = fmt.Errorf("fsck found %+v", *result)
-			}
-			return err
-		})
-	}
-	waitForFsck(stopTime, func(result *admin.CheckResult) bool { return result.OrphanFragmentCount == 0 })
-	if r.reclamationTime = time.Since(stopTime); isExclusive {
-		waitForFsck(deletionTime, func(result *admin.CheckResult) bool { return result.ObjectCount == 0 && result.FragmentCount == 0 })
-	}
+// waitForFsck requires that isClean accepts an fsck of every disk within the reclamation limit.
+func (r *run) waitForFsck(isClean func(*admin.CheckResult) bool) {
+	r.waitUntil(history.Reclamation, r.getReclamationLimit(), func(ctx context.Context) error {
+		result, err := admin.CheckCluster(ctx, r.router, admin.CheckOptions{})
+		if err == nil && (!isClean(result) || len(result.UnreachableDisks) > 0) {
+			err = fmt.Errorf("fsck found %+v", *result)
+		}
+		return err
+	})
+}
+
+// watchOrphans starts to wait for the aborted writes' space. Call it when the workload stops.
+func (r *run) watchOrphans() (wait func()) {
+	var watcher sync.WaitGroup
+	start := time.Now()
+	watcher.Go(func() {
+		r.waitForFsck(func(result *admin.CheckResult) bool { return result.OrphanFragmentCount == 0 })
+		r.reclamationTime = time.Since(start)
+	})
+	return watcher.Wait
 }
 
 // requireCoverage fails a run in which a basic kind of call never succeeded.
