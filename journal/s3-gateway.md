@@ -1,0 +1,73 @@
+# S3 gateway
+
+Measurements are from a 32-core AMD EPYC VM that other builds and tests were loading (load average
+25 to 80), so they show direction and rough size only.
+
+## A thin front end on net/http
+
+The gateway has to control each request up to its commit: verify checksums between staging and
+commit, pass the condition into the commit, and choose the write ID. Existing Go S3 front ends put
+a storage interface in that place. So the gateway is written on net/http, and owns signature and
+chunk parsing. Both are fuzzed, and compared with the AWS SDK's signer and with the published
+chunk examples.
+
+## Allow lists, not deny lists
+
+The dangerous failure is a request that succeeds with part of its meaning dropped: `PUT ?tagging`
+taken for a put, or an encryption header ignored. Each operation in `operations.go` lists the query
+parameters and the `x-amz-*` and conditional headers it obeys; anything else is 501.
+
+The cost showed on the first run with real clients. AWS CLI 2.36 sends
+`x-amz-object-annotation-directive` with every CopyObject, so every copy failed. It is harmless
+where no object has annotations, and is now listed. A future SDK default can break the same way; the
+error names the header, and the fix is one line.
+
+## Write IDs
+
+- `amz-sdk-invocation-id`, scoped by key and operation, becomes the idempotency key.
+- A write with such a key is never resolved by the gateway: resolving records an abort, which
+  would refuse the SDK's next try. Only writes with a generated ID are resolved after an unknown outcome.
+- CompleteMultipartUpload uses a digest of the upload ID and the request, because a repetition from
+  another SDK call must also return the first result, when the upload no longer exists. The ETag is
+  computed from the request, so it survives an overwrite.
+- A retried copy may find its source changed or gone. It then reads the recorded outcome.
+- The signed date stands in for the ID's timestamp, but not for a presigned URL: one that is
+  older than `write_id_retention` would be refused as expired.
+
+## Speed
+
+In a profile of `peak` at about 16,000 operations/s, the gateway process used 310 µs of CPU per
+operation. System calls were 28%, MD5 6.5%, copies 5%, parsing HTTP 4% and authentication 3%. No
+part of the S3 layer is large, so net/http stayed.
+
+| Change | Without | With | Command |
+|---|---|---|---|
+| Cached signing keys | 10.6–11.0 µs | 4.8–5.0 µs | `go test -bench Verify ./internal/s3/sigv4` |
+| MD5, CRC64NVME and SHA-256 of 8 MiB on separate goroutines | 18.3–19.3 ms | 13.6 ms, the time of MD5 alone | `go test -bench Pipeline ./internal/s3/digest` |
+| One write per 64 KiB response, CPU of both ends | 52–71 µs | 45–65 µs | `go test -bench SmallResponse -cpu 1 ./internal/s3` |
+| The same with TLS | 111–149 µs | 116–133 µs | |
+
+One write per response gained less than expected. It won three of four alternating runs, with and
+without TLS, by about a tenth. Without `-cpu 1`, one serial client saw no gain without TLS and
+higher latency with it (345 against 305 µs), probably because the receiver no longer decrypts
+while the sender encrypts. Under `peak` it cut the gateway's write calls per operation from 4.0–5.0 to
+2.5–3.1 (with TLS from 5.6–6.1 to 2.3–3.1), but CPU per operation was within the noise: 289–403 µs
+without and 301–363 µs with. It stays for the saved system calls, and deserves a run on an idle
+machine; `maxCoalescedBytes = 0` turns it off.
+
+A first version admitted large uploads through a memory semaphore and answered `SlowDown` after a
+wait. It was removed: the client already shrinks its stripes when its budget is spent, and htslib
+aborts an upload on one 503. Hash pipelines now fall back to inline hashing instead of waiting.
+
+## Found with real clients
+
+| Symptom | Cause |
+|---|---|
+| s5cmd could not copy a key with a space | It writes the space as `+` in `x-amz-copy-source`, which was decoded as a path |
+| s3fs raised a plain `OSError`, not `FileExpired`, for an overwritten file | It looks for the word "pre-conditions" in the 412 message |
+| A second `aws s3 sync` uploaded some files again | `LastModified` has whole seconds, so a file written in the second of its upload looks newer. Kept, so that listings agree with HEAD; the test now backdates its files |
+| samtools 1.16 could not write over TLS | Its multipart writer ignores `CURL_CA_BUNDLE`. The test mounts the CA over the system bundle in a private mount namespace |
+| One ceph/s3-tests case failed because of an earlier one | The gateway had created a bucket named `192.168.5.123`. It now refuses the names that S3 forbids |
+
+A test of truncated chunked uploads at first passed for the wrong reason: its requests were signed
+wrongly and refused. It now waits for `100 Continue` before it truncates.
