@@ -159,12 +159,12 @@ func TestKilledWriterSpaceIsReturned(t *testing.T) {
 	require.NoError(t, put.Start())
 	_, err = io.Copy(input, newRandomReader(1, stagedBytes))
 	require.NoError(t, err)
-	waitUntil(t, func(t *assert.CollectT) { assert.Greater(t, measureStorageBytes(cluster), int64(stagedBytes)) })
+	waitUntil(t, func(t *assert.CollectT) { assert.Greater(t, cluster.MeasureDiskBytes("storage"), int64(stagedBytes)) })
 	require.NoError(t, put.Process.Kill())
 	require.Error(t, put.Wait())
 
 	waitUntil(t, func(t *assert.CollectT) {
-		assert.Less(t, measureStorageBytes(cluster), int64(idleBytes))
+		assert.Less(t, cluster.MeasureDiskBytes("storage"), int64(idleBytes))
 		assert.Zero(t, decodeLastLine[admin.CheckResult](t, cluster.RunSuccessfully("fsck", "--json")).FragmentCount)
 	})
 	assert.Equal(t, 3, cluster.Run(nil, "stat", "runs/killed").ExitCode)

@@ -4,12 +4,10 @@ package process
 import (
 	"encoding/json"
 	"io"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -71,19 +69,4 @@ func getStatus(t require.TestingT, cluster *testcluster.Cluster) admin.Status {
 func waitUntil(t *testing.T, check func(*assert.CollectT)) {
 	t.Helper()
 	require.EventuallyWithT(t, check, waitTimeout, 200*time.Millisecond)
-}
-
-// measureStorageBytes returns what du would report for the storage servers.
-func measureStorageBytes(cluster *testcluster.Cluster) (total int64) {
-	for _, node := range cluster.ListNodes("storage") {
-		// Files vanish while the servers run, so errors are expected.
-		_ = filepath.WalkDir(node.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
-			var status syscall.Stat_t
-			if syscall.Lstat(path, &status) == nil {
-				total += status.Blocks * 512
-			}
-			return nil
-		})
-	}
-	return total
 }
