@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-.PHONY: compare demo dist build test test-race test-clients lint generate
+.PHONY: compare demo dist build test test-race test-clients soak latency lint generate
 
 build:
 	CGO_ENABLED=0 go build -o bin/cpstore ./cmd/cpstore
@@ -40,6 +40,13 @@ compare: build .tools/peers
 .tools/peers:
 	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --override-channels --channel conda-forge \
 		minio-server=2025.01.20.14.49.07 seaweedfs=4.18 s5cmd=2.3.0
+
+# Takes 21 minutes and 17 GB in TMPDIR. journal/tail-latency.md describes this target and the next.
+soak:
+	go test -count 1 -timeout 45m -v ./test/soak -soak.duration 20m
+
+latency:
+	cd test/latency && go test -timeout 20m -latency.duration 5s
 
 lint:
 	go vet ./...
