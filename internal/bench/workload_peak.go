@@ -38,7 +38,7 @@ type traffic struct {
 type trafficOperation func(*traffic, *worker, sizeClass)
 
 var trafficOperations = map[string]trafficOperation{
-	"put": (*traffic).put, "get": (*traffic).get, "stat": (*traffic).stat,
+	"put": (*traffic).put, "create": (*traffic).create, "get": (*traffic).get, "stat": (*traffic).stat,
 	"absent": (*traffic).statAbsent, "list": (*traffic).list, "delete": (*traffic).putAndDelete,
 }
 
@@ -107,8 +107,13 @@ func (t *traffic) pickClass(w *worker) sizeClass {
 	return t.classes[0]
 }
 
-func (t *traffic) put(w *worker, class sizeClass) {
-	key, size, isNew := class.pickKey(), class.pickSize(), w.random.IntN(2) == 0
+func (t *traffic) put(w *worker, class sizeClass) { t.write(w, class, w.random.IntN(2) == 0) }
+
+// create is a put that never overwrites.
+func (t *traffic) create(w *worker, class sizeClass) { t.write(w, class, true) }
+
+func (t *traffic) write(w *worker, class sizeClass, isNew bool) {
+	key, size := class.pickKey(), class.pickSize()
 	if isNew {
 		key = newUniqueKey("created/")
 	}

@@ -19,7 +19,7 @@ var storeColors = []color.RGBA{{0, 114, 178, 255}, {86, 180, 233, 255}, {213, 94
 // operation and round. Without such points it removes an earlier plot.
 func writePlot(records []record, path string) error {
 	figure := plot.New()
-	figure.Title.Text = "peak workload, open loop, " + records[0].Machine
+	figure.Title.Text = "peak with puts to new keys, open loop, " + records[0].Machine
 	figure.X.Label.Text, figure.Y.Label.Text = "completed operations per second", "p99 latency (ms)"
 	for _, axis := range []*plot.Axis{&figure.X, &figure.Y} {
 		axis.Scale, axis.Tick.Marker = plot.LogScale{}, plot.TickerFunc(listTicks)

@@ -7,7 +7,11 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/bench"
 )
 
-const sweepRowName = "sweep"
+const (
+	sweepRowName = "sweep"
+	// newKeysMix avoids the peers' locks on popular keys, which otherwise hide their capacity.
+	newKeysMix = "--mix create=4,get=15"
+)
 
 // row is one benchmark, and the lines of the table that come from it.
 type row struct {
@@ -47,6 +51,9 @@ var rows = []row{
 	{"peak-processes", func(o *options) string {
 		return fmt.Sprintf("--workload peak --keys %d --processes %d", o.keyCount, o.processCount)
 	}, []measure{throughput, cpuCost, putP99, getP99}},
+	{"peak-new-keys", func(o *options) string {
+		return fmt.Sprintf("--workload peak --keys %d %s", o.keyCount, newKeysMix)
+	}, []measure{throughput, cpuCost, putP99, getP99}},
 	{"one-client", func(*options) string {
 		return "--workload peak --keys 1000 --concurrency 1"
 	}, []measure{measureMedianLatency("put"), measureMedianLatency("get"), cpuCost}},
@@ -63,7 +70,7 @@ var rows = []row{
 		return "--workload contention --size 64KiB"
 	}, []measure{swapRate, cpuCost}},
 	{sweepRowName, func(o *options) string {
-		return fmt.Sprintf("--workload peak --keys %d --duration %s --warmup %s", o.sweepKeyCount, o.sweepDuration, min(o.warmup, time.Second))
+		return fmt.Sprintf("--workload peak --keys %d %s --duration %s --warmup %s", o.sweepKeyCount, newKeysMix, o.sweepDuration, min(o.warmup, time.Second))
 	}, nil},
 }
 
