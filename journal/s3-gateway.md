@@ -69,5 +69,5 @@ aborts an upload on one 503. Hash pipelines now fall back to inline hashing inst
 | samtools 1.16 could not write over TLS | Its multipart writer ignores `CURL_CA_BUNDLE`. The test mounts the CA over the system bundle in a private mount namespace |
 | One ceph/s3-tests case failed because of an earlier one | The gateway had created a bucket named `192.168.5.123`. It now refuses the names that S3 forbids |
 
-A test of truncated chunked uploads at first passed for the wrong reason: its requests were signed
-wrongly and refused. It now waits for `100 Continue` before it truncates.
+A test of truncated chunked uploads at first passed its small cases for the wrong reason: its requests
+were signed wrongly and refused. It now waits for `100 Continue` before it truncates.
