@@ -32,16 +32,34 @@ func (s *Server) handleLookup(call *rpc.Call, request *protocol.LookupRequest) {
 	(&lookup{server: s, call: call, request: request, shard: state, startTime: time.Now()}).confirmLeadership()
 }
 
-func (l *lookup) confirmLeadership() { l.server.host.ConfirmRead(l.shard.id, l.enqueueIfConfirmed) }
+func (l *lookup) confirmLeadership() { l.server.host.ConfirmRead(l.shard.id, l.resumeIfConfirmed) }
 
-// enqueueIfConfirmed hands the lookup to the workers, since a database read may wait for the disk.
-func (l *lookup) enqueueIfConfirmed(err error) {
-	if err == nil {
-		err = l.server.lookupQueue.push(l)
-	}
+// resumeIfConfirmed replies at once if the row is cached.
+func (l *lookup) resumeIfConfirmed(err error) {
 	if err != nil {
 		l.call.Fail(err)
+		return
 	}
+	if l.request.WaitMs == 0 {
+		read := l.shard.beginRead()
+		if response, err := read.machine.LookupCached(l.request); response != nil || err != nil {
+			l.reply(response, read.checkResult(err))
+			return
+		}
+	}
+	l.enqueue()
+}
+
+// enqueue hands a confirmed lookup to the workers, since a database read may wait for the disk.
+func (l *lookup) enqueue() {
+	if err := l.server.lookupQueue.push(l); err != nil {
+		l.call.Fail(err)
+	}
+}
+
+func (l *lookup) reply(response *protocol.LookupResponse, err error) {
+	l.server.metrics.lookupLatency.observe(time.Since(l.startTime))
+	sendReply(l.call, response, err)
 }
 
 func (s *Server) runLookupWorker() {
@@ -58,8 +76,7 @@ func (l *lookup) execute() {
 		response, err := read.machine.Lookup(s.host.DB(), l.request)
 		err = read.checkResult(err)
 		if l.request.WaitMs == 0 {
-			s.metrics.lookupLatency.observe(time.Since(l.startTime))
-			sendReply(l.call, response, err)
+			l.reply(response, err)
 			return
 		}
 		isPending := protocol.GetCode(err) == protocol.Code_NOT_FOUND || err == nil && response.Object.Version <= l.request.AfterVersion

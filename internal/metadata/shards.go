@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -65,7 +66,12 @@ func (s *Server) newStateMachine(groupID uint32, genesis *protocol.ClusterMap) m
 		return machine
 	}
 	state := s.getShardState(groupID)
-	machine := shard.New(groupID, shard.Options{KeyPrefix: multiraft.KeyPrefix(groupID), OnKeysChanged: state.waiters.wakeKeys})
+	// Even with the largest rows, the row caches together take half of the block cache's size.
+	cachedRowCount := int(cmp.Or(s.options.CacheBytes, multiraft.DefaultBlockCacheBytes) / 2 / shard.MaxCachedRowBytes)
+	machine := shard.New(groupID, shard.Options{
+		KeyPrefix: multiraft.KeyPrefix(groupID), OnKeysChanged: state.waiters.wakeKeys,
+		CachedRowCount: cachedRowCount / int(max(genesis.GetSettings().GetShardCount(), 1)),
+	})
 	state.machine.Store(machine)
 	return machine
 }

@@ -107,6 +107,6 @@ func (set *waiterSet) wakeAll() {
 func (set *waiterSet) wakeLocked(name objectName) {
 	for w := range set.waiters[name] {
 		set.removeLocked(name, w)
-		w.lookup.enqueueIfConfirmed(nil)
+		w.lookup.enqueue()
 	}
 }

@@ -53,9 +53,12 @@ type Transport interface {
 	SendSnapshotChunk(ctx context.Context, nodeID uint32, chunk []byte) error
 }
 
+// DefaultBlockCacheBytes is the default of Sizes.BlockCacheBytes.
+const DefaultBlockCacheBytes = 1 << 30
+
 // Sizes are the memory and disk budgets of a host. A zero field selects its default.
 type Sizes struct {
-	BlockCacheBytes int64 // default 1 GiB, allocated on demand
+	BlockCacheBytes int64 // allocated on demand
 	MemTableBytes   int64 // default 64 MiB
 	SegmentBytes    int64 // default 4 MiB
 	// MaxLogBytes bounds the log that is retained for a replica that is down; default 1 GiB.
@@ -88,7 +91,7 @@ type Options struct {
 
 func (o *Options) setDefaults() {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.Sizes.BlockCacheBytes = cmp.Or(o.Sizes.BlockCacheBytes, 1<<30)
+	o.Sizes.BlockCacheBytes = cmp.Or(o.Sizes.BlockCacheBytes, DefaultBlockCacheBytes)
 	o.Sizes.MemTableBytes = cmp.Or(o.Sizes.MemTableBytes, 64<<20)
 	o.Sizes.SegmentBytes = cmp.Or(o.Sizes.SegmentBytes, 4<<20)
 	o.Sizes.MaxLogBytes = cmp.Or(o.Sizes.MaxLogBytes, 1<<30)

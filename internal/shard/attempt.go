@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -142,38 +143,38 @@ func isCopyRetained(attempt *row.Attempt, diskID uint32, fragmentID protocol.Fra
 
 // GetVerdicts returns the verdict on each of a disk's fragments, all of which belong to this shard.
 func (s *Shard) GetVerdicts(db *pebble.DB, diskID uint32, fragmentIDs []protocol.FragmentID) ([]protocol.Verdict, error) {
-	verdicts, err := runQuery(s, db, func(r *reader) ([]protocol.Verdict, error) {
-		verdicts := make([]protocol.Verdict, len(fragmentIDs))
-		for index := range fragmentIDs {
-			if isCopyRetained(r.findOwner(fragmentIDs[index][:protocol.AttemptIDSize]), diskID, fragmentIDs[index]) {
-				verdicts[index] = protocol.Verdict_VERDICT_KEEP
-			}
+	verdicts, cached := make([]protocol.Verdict, len(fragmentIDs)), s.newCacheReader()
+	for index := range fragmentIDs {
+		if isCopyRetained(cached.findOwner(fragmentIDs[index][:protocol.AttemptIDSize]), diskID, fragmentIDs[index]) {
+			verdicts[index] = protocol.Verdict_VERDICT_KEEP
 		}
+	}
+	if !slices.Contains(verdicts, protocol.Verdict_VERDICT_PENDING) {
 		return verdicts, nil
-	})
-	if err != nil || !slices.Contains(verdicts, protocol.Verdict_VERDICT_PENDING) {
-		return verdicts, err
 	}
 	// The horizon comes from the same snapshot as the absence of a row, so a
 	// replica whose rows are being removed answers pending, not dead.
 	return runSnapshotQuery(s, db, func(r *reader) ([]protocol.Verdict, error) {
-		state := &row.State{}
-		r.getRow(r.makeKey(tableState), state)
+		getHorizon := sync.OnceValue(func() int64 {
+			state := &row.State{}
+			r.getRow(r.makeKey(tableState), state)
+			return state.HorizonUnixMs
+		})
 		for index, verdict := range verdicts {
 			if verdict == protocol.Verdict_VERDICT_PENDING {
-				verdicts[index] = r.computeVerdict(diskID, fragmentIDs[index], state.HorizonUnixMs)
+				verdicts[index] = r.computeVerdict(diskID, fragmentIDs[index], getHorizon)
 			}
 		}
 		return verdicts, nil
 	})
 }
 
-func (r *reader) computeVerdict(diskID uint32, fragmentID protocol.FragmentID, horizonUnixMs int64) protocol.Verdict {
+func (r *reader) computeVerdict(diskID uint32, fragmentID protocol.FragmentID, getHorizon func() int64) protocol.Verdict {
 	attemptID := fragmentID.AttemptID()
 	switch attempt := r.findOwner(attemptID[:]); {
 	case isCopyRetained(attempt, diskID, fragmentID):
 		return protocol.Verdict_VERDICT_KEEP
-	case attempt != nil || attemptID.UnixMilli() < horizonUnixMs || r.hasDeadRow(attemptID[:]):
+	case attempt != nil || r.hasDeadRow(attemptID[:]) || attemptID.UnixMilli() < getHorizon():
 		return protocol.Verdict_VERDICT_DEAD
 	}
 	return protocol.Verdict_VERDICT_PENDING

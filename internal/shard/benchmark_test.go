@@ -13,7 +13,7 @@ import (
 )
 
 func newBenchmarkReplica(b *testing.B) *replica {
-	r := &replica{t: b, db: openDatabase(b, 64<<20), nowUnixMs: testStartUnixMs}
+	r := &replica{t: b, db: openDatabase(b, 64<<20), nowUnixMs: testStartUnixMs, cachedRowCount: 1 << 18}
 	r.reload()
 	r.applyTick(0)
 	return r

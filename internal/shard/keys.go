@@ -92,6 +92,8 @@ func (p keyspace) makeKey(table table) rowKey {
 	return append(append(make(rowKey, 0, typicalKeyBytes), p...), byte(table))
 }
 
+func (p keyspace) getTable(key []byte) table { return table(key[len(p)]) }
+
 // trimTable returns the part of key after the table tag.
 func (p keyspace) trimTable(key []byte) []byte { return key[len(p)+1:] }
 

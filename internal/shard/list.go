@@ -21,7 +21,7 @@ type ObjectIterator struct {
 
 // NewObjectIterator returns an iterator over the keys that begin with prefix.
 func (s *Shard) NewObjectIterator(db *pebble.DB, bucketID uint32, prefix string) (*ObjectIterator, error) {
-	i := &ObjectIterator{reader: reader{keyspace: s.keyspace, source: db}, bucket: s.keyspace.makeVersionKey(bucketID, "")}
+	i := &ObjectIterator{reader: reader{keyspace: s.keyPrefix, source: db}, bucket: s.keyPrefix.makeVersionKey(bucketID, "")}
 	if err := s.GetStats().checkBucket(bucketID); err != nil {
 		return nil, err
 	}

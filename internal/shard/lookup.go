@@ -12,30 +12,44 @@ import (
 // Lookup returns the current version of a key with the stripes that overlap the
 // requested range; a range beyond the end has none. It ignores wait_ms and after_version.
 func (s *Shard) Lookup(db *pebble.DB, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
-	lookUp := func(r *reader, isSnapshot bool) (*protocol.LookupResponse, error) {
-		version := r.getVersion(request.BucketId, request.Key)
-		if version == nil {
-			return nil, s.GetStats().newAbsentKeyError(request.BucketId, request.Key)
-		}
-		if !isSnapshot && version.ContentId != 0 && (request.Length > 0 || request.IncludeParts) {
-			return nil, nil
-		}
-		response := r.readRange(version, request.Offset, request.Length)
-		if request.IncludeParts && version.Object.PartCount > 0 {
-			for key, value := range r.scanPrefix(r.makeContentKey(version.ContentId, sectionExtents)) {
-				part := &protocol.Part{}
-				r.decodeRow(key, value, part)
-				response.Parts = append(response.Parts, part)
-			}
-		}
-		return response, nil
-	}
 	// Most lookups read one row, and need no snapshot.
-	response, err := runQuery(s, db, func(r *reader) (*protocol.LookupResponse, error) { return lookUp(r, false) })
+	response, err := runQuery(s, db, func(r *reader) (*protocol.LookupResponse, error) { return s.lookUpKey(r, request, false) })
 	if response != nil || err != nil {
 		return response, err
 	}
-	return runSnapshotQuery(s, db, func(r *reader) (*protocol.LookupResponse, error) { return lookUp(r, true) })
+	return runSnapshotQuery(s, db, func(r *reader) (*protocol.LookupResponse, error) { return s.lookUpKey(r, request, true) })
+}
+
+// LookupCached is Lookup without any access to the database. It returns nil, nil if the cache does not suffice.
+func (s *Shard) LookupCached(request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+	r := s.newCacheReader()
+	response, err := s.lookUpKey(&r, request, false)
+	if r.err != nil {
+		return nil, nil
+	}
+	return response, err
+}
+
+// lookUpKey returns nil, nil if the response needs several rows and r is not a snapshot.
+func (s *Shard) lookUpKey(r *reader, request *protocol.LookupRequest, isSnapshot bool) (*protocol.LookupResponse, error) {
+	version := r.getVersion(request.BucketId, request.Key)
+	switch {
+	case r.err != nil:
+		return nil, r.err
+	case version == nil:
+		return nil, s.GetStats().newAbsentKeyError(request.BucketId, request.Key)
+	case !isSnapshot && version.ContentId != 0 && (request.Length > 0 || request.IncludeParts):
+		return nil, nil
+	}
+	response := r.readRange(version, request.Offset, request.Length)
+	if request.IncludeParts && version.Object.PartCount > 0 && version.ContentId != 0 {
+		for key, value := range r.scanPrefix(r.makeContentKey(version.ContentId, sectionExtents)) {
+			part := &protocol.Part{}
+			r.decodeRow(key, value, part)
+			response.Parts = append(response.Parts, part)
+		}
+	}
+	return response, nil
 }
 
 func (r *reader) readRange(version *row.Version, offset, length uint64) *protocol.LookupResponse {

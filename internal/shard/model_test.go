@@ -264,6 +264,9 @@ func TestShardAgreesWithModel(t *testing.T) {
 			objects: map[string]modelObject{}, outcomes: map[string]*protocol.Outcome{}, attached: map[string][]byte{},
 			verdicts: map[fragmentCopy]protocol.Verdict{}, undeleted: map[fragmentCopy]bool{},
 		}
+		// With few slots, rows evict each other; with many, they stay cached.
+		m.cachedRowCount = rapid.SampledFrom([]int{1, 4, 1024}).Draw(t, "cachedRowCount")
+		m.reload()
 		m.onApply = func(data []byte, result *protocol.CommandResult) {
 			m.follower.reload()
 			require.True(t, result.EqualVT(m.follower.applyEntries(data)[0]))

@@ -53,10 +53,11 @@ type replica struct {
 	shard *Shard
 	index uint64
 	// nowUnixMs is the true time, which clients use; the leader's clock is ahead of it by leaderSkewMs.
-	nowUnixMs    int64
-	leaderSkewMs int64
-	isWriteOnce  bool
-	idCount      uint64
+	nowUnixMs      int64
+	leaderSkewMs   int64
+	isWriteOnce    bool
+	idCount        uint64
+	cachedRowCount int
 	// onApply observes each entry with its result.
 	onApply func(data []byte, result *protocol.CommandResult)
 }
@@ -79,7 +80,7 @@ func openDatabase(t testingT, memTableBytes uint64) *pebble.DB {
 
 // newIdleReplica returns a replica that has applied no tick.
 func newIdleReplica(t testingT) *replica {
-	r := &replica{t: t, db: openDatabase(t, 4<<20), nowUnixMs: testStartUnixMs}
+	r := &replica{t: t, db: openDatabase(t, 4<<20), nowUnixMs: testStartUnixMs, cachedRowCount: 16}
 	r.reload()
 	return r
 }
@@ -91,7 +92,7 @@ func newReplica(t testingT) *replica {
 }
 
 func (r *replica) reload() {
-	r.shard = New(0, Options{KeyPrefix: testPrefix})
+	r.shard = New(0, Options{KeyPrefix: testPrefix, CachedRowCount: r.cachedRowCount})
 	require.NoError(r.t, r.shard.Load(r.db))
 }
 

@@ -27,6 +27,8 @@ type ChangedKey struct {
 type Options struct {
 	// KeyPrefix begins every Pebble key of the shard.
 	KeyPrefix []byte
+	// CachedRowCount is the capacity of the cache of version and attempt rows. It affects no result.
+	CachedRowCount int
 	// OnKeysChanged, if set, is called from Publish. It must neither block nor retain the slice.
 	OnKeysChanged func([]ChangedKey)
 }
@@ -53,10 +55,12 @@ type Stats struct {
 // concurrently. Every other method is a query: it is safe from any goroutine and
 // consistent in itself, and its caller confirms leadership first.
 type Shard struct {
-	id            uint32
-	keyspace      keyspace
-	onKeysChanged func([]ChangedKey)
-	published     atomic.Pointer[Stats]
+	id             uint32
+	keyPrefix      keyspace
+	onKeysChanged  func([]ChangedKey)
+	cachedRowCount int
+	published      atomic.Pointer[Stats]
+	rows           atomic.Pointer[rowCache]
 
 	// The remaining fields cache rows, and include entries that are not yet published.
 	state   *row.State
@@ -68,19 +72,25 @@ type Shard struct {
 	recentAttempts         recentIDs
 	recentWrites           recentIDs
 	changedKeys            []ChangedKey
+	// isQueueDrained is set for a queue that is known to have no unprocessed row.
+	isQueueDrained [len(queueTables)]bool
+	appliedIndex   uint64
 }
 
 // New returns a shard that is ready for Load.
 func New(groupID uint32, options Options) *Shard {
-	s := &Shard{id: groupID, keyspace: options.KeyPrefix, onKeysChanged: options.OnKeysChanged}
+	s := &Shard{id: groupID, keyPrefix: options.KeyPrefix, onKeysChanged: options.OnKeysChanged, cachedRowCount: options.CachedRowCount}
 	s.published.Store(&Stats{})
+	s.rows.Store(newRowCache(0))
 	return s
 }
 
 // Load replaces the cached state with that in source.
 func (s *Shard) Load(source pebble.Reader) error {
-	r := &reader{keyspace: s.keyspace, source: source}
+	r := &reader{keyspace: s.keyPrefix, source: source}
 	s.state, s.stats = &row.State{}, Stats{}
+	s.isQueueDrained, s.appliedIndex = [len(queueTables)]bool{}, 0
+	s.rows.Store(newRowCache(s.cachedRowCount))
 	if r.getRow(r.makeKey(tableState), s.state) && s.state.FormatVersion != formatVersion {
 		return fmt.Errorf("load shard %d: format version is %d, expected %d", s.id, s.state.FormatVersion, formatVersion)
 	}
@@ -106,6 +116,7 @@ func (s *Shard) Publish() {
 	stats.LastTickIndex, stats.ShardTimeMs = s.state.TickIndex, s.state.ShardTimeMs
 	stats.HorizonUnixMs, stats.HasMoreWork = s.state.HorizonUnixMs, s.state.HasMoreWork
 	s.published.Store(&stats)
+	s.rows.Load().publishedIndex.Store(s.appliedIndex)
 	if len(s.changedKeys) > 0 && s.onKeysChanged != nil {
 		s.onKeysChanged(s.changedKeys)
 	}
@@ -118,7 +129,8 @@ func (s *Shard) GetStats() *Stats { return s.published.Load() }
 // transaction is the application of one log entry.
 type transaction struct {
 	*Shard
-	writer
+	reader
+	batch   *pebble.Batch
 	index   uint64
 	command *protocol.Command
 	result  *protocol.CommandResult
@@ -129,8 +141,9 @@ type transaction struct {
 // Apply executes a marshalled protocol.Command and returns a *protocol.CommandResult.
 // A refused or malformed command is a result; an error means that the store failed.
 func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, error) {
-	t := transaction{Shard: s, index: index, command: &protocol.Command{}, result: &protocol.CommandResult{}}
-	t.writer = writer{reader: reader{keyspace: s.keyspace, source: batch}, batch: batch}
+	t := transaction{Shard: s, batch: batch, index: index, command: &protocol.Command{}, result: &protocol.CommandResult{}}
+	t.reader = reader{keyspace: s.keyPrefix, source: batch, cache: s.rows.Load(), isTransaction: true}
+	s.appliedIndex = index
 	if s.state.FormatVersion == 0 {
 		s.state.FormatVersion = formatVersion
 		t.saveState()

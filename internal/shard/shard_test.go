@@ -244,6 +244,7 @@ func TestRemovedReplicaAnswersPending(t *testing.T) {
 	stripe, _ := r.putObject("key")
 	r.advanceTime(pastRetentionMs)
 	require.NoError(t, r.db.DeleteRange(testPrefix, rowKey(testPrefix).computeEnd(), pebble.NoSync))
+	r.shard.rows.Store(newRowCache(1)) // A cached row would still answer keep.
 	r.requireVerdict(verdictPending, stripe)
 }
 

@@ -24,9 +24,15 @@ type message interface {
 // err, so no result is valid until err has been checked.
 type reader struct {
 	keyspace
+	// source is nil if only the cache may be read.
 	source pebble.Reader
-	err    error
+	// cache is nil if source is a snapshot.
+	cache         *rowCache
+	isTransaction bool
+	err           error
 }
+
+var errNotCached = errors.New("the row is not cached")
 
 func (r *reader) recordError(err error) {
 	if r.err == nil {
@@ -36,18 +42,31 @@ func (r *reader) recordError(err error) {
 
 // getRow reports whether key exists, and decodes its value into value unless that is nil.
 func (r *reader) getRow(key rowKey, value message) bool {
+	if r.cache != nil && isCachedTable(r.getTable(key)) {
+		return r.getCachedRow(key, value)
+	}
+	return r.readRow(key, value, func([]byte, bool) {})
+}
+
+// readRow is getRow without the cache. Unless the read fails, it passes the encoded row to observe.
+func (r *reader) readRow(key rowKey, value message, observe func(encoded []byte, exists bool)) bool {
 	encoded, closer, err := r.source.Get(key)
-	if err != nil {
-		if !errors.Is(err, pebble.ErrNotFound) {
-			r.recordError(err)
-		}
+	if errors.Is(err, pebble.ErrNotFound) {
+		observe(nil, false)
+		return false
+	} else if err != nil {
+		r.recordError(err)
 		return false
 	}
 	defer closer.Close()
-	return value == nil || r.decodeRow(key, encoded, value)
+	observe(encoded, true)
+	return r.decodeRow(key, encoded, value)
 }
 
 func (r *reader) decodeRow(key, encoded []byte, value message) bool {
+	if value == nil {
+		return true
+	}
 	err := value.UnmarshalVT(encoded)
 	if err != nil {
 		r.recordError(fmt.Errorf("decode row %x: %w", key, err))
@@ -101,42 +120,57 @@ func (r *reader) findLastKey(start, end rowKey) []byte {
 	return slices.Clone(iterator.Key())
 }
 
-// writer reads and writes through an indexed batch.
-type writer struct {
-	reader
-	batch *pebble.Batch
-}
-
-func (w *writer) setRow(key rowKey, value message) {
-	operation := w.batch.SetDeferred(len(key), value.SizeVT())
+func (t *transaction) setRow(key rowKey, value message) {
+	operation := t.batch.SetDeferred(len(key), value.SizeVT())
 	copy(operation.Key, key)
 	_, err := value.MarshalToSizedBufferVT(operation.Value)
-	w.recordError(err)
-	w.recordError(operation.Finish())
+	t.recordError(err)
+	t.updateCaches(key, operation.Value, true)
+	t.recordError(operation.Finish())
 }
 
-func (w *writer) setBytes(key rowKey, value []byte) { w.recordError(w.batch.Set(key, value, nil)) }
+func (t *transaction) setBytes(key rowKey, value []byte) {
+	t.updateCaches(key, value, true)
+	t.recordError(t.batch.Set(key, value, nil))
+}
 
-func (w *writer) deleteRow(key rowKey) { w.recordError(w.batch.Delete(key, nil)) }
+func (t *transaction) deleteRow(key rowKey) {
+	t.updateCaches(key, nil, false)
+	t.recordError(t.batch.Delete(key, nil))
+}
 
-// deleteRange deletes the rows in [start, end).
-func (w *writer) deleteRange(start, end rowKey) {
+// updateCaches is called for every write of a single row.
+func (t *transaction) updateCaches(key rowKey, value []byte, exists bool) {
+	table := t.getTable(key)
+	if isCachedTable(table) {
+		t.cache.getSlot(key).Store(newCachedRow(t.index, key, value, exists))
+	} else if queue := slices.Index(queueTables[:], table); queue >= 0 && exists {
+		t.isQueueDrained[queue] = false
+	}
+}
+
+// deleteRange deletes the rows in [start, end), which must not be in a cached table.
+func (t *transaction) deleteRange(start, end rowKey) {
 	var keys []rowKey
-	for key := range w.scanRange(start, end) {
+	for key := range t.scanRange(start, end) {
 		if len(keys) == maxPointDeletes {
-			w.recordError(w.batch.DeleteRange(start, end, nil))
+			t.recordError(t.batch.DeleteRange(start, end, nil))
 			return
 		}
 		keys = append(keys, slices.Clone(key))
 	}
 	for _, key := range keys {
-		w.deleteRow(key)
+		t.deleteRow(key)
 	}
 }
 
-// runQuery runs query on source and gives a read error precedence over its result.
-func runQuery[Result any](s *Shard, source pebble.Reader, query func(*reader) (Result, error)) (Result, error) {
-	r := reader{keyspace: s.keyspace, source: source}
+// runQuery runs query on the cache and db. Each read sees at least the published state.
+func runQuery[Result any](s *Shard, db *pebble.DB, query func(*reader) (Result, error)) (Result, error) {
+	return runQueryOn(s, reader{keyspace: s.keyPrefix, source: db, cache: s.rows.Load()}, query)
+}
+
+// runQueryOn gives a read error precedence over the result of query.
+func runQueryOn[Result any](s *Shard, r reader, query func(*reader) (Result, error)) (Result, error) {
 	result, err := query(&r)
 	if r.err != nil {
 		var zero Result
@@ -149,5 +183,5 @@ func runQuery[Result any](s *Shard, source pebble.Reader, query func(*reader) (R
 func runSnapshotQuery[Result any](s *Shard, db *pebble.DB, query func(*reader) (Result, error)) (Result, error) {
 	snapshot := db.NewSnapshot()
 	defer snapshot.Close()
-	return runQuery(s, snapshot, query)
+	return runQueryOn(s, reader{keyspace: s.keyPrefix, source: snapshot}, query)
 }

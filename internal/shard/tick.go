@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -67,12 +68,21 @@ func (t *transaction) subtractFromShardTime(durationMs uint64) uint64 {
 // end are keys without the table tag. process may spend more of the tick's
 // budget, and returns false to get the same row again in the next tick.
 func (t *transaction) processQueue(queue queue, end []byte, process func(position, value []byte, budget *int) bool) {
+	if t.isQueueDrained[queue] {
+		return
+	}
+	// A row that process adds to the queue clears the flag again.
+	t.isQueueDrained[queue] = true
 	cursor, budget := t.state.Cursors[queue], maxRowsPerQueue
 	table := queueTables[queue]
-	for key, value := range t.scanRange(t.makeKey(table).addBytes(cursor.Processed), t.makeKey(table).addBytes(end)) {
+	for key, value := range t.scanRange(t.makeKey(table).addBytes(cursor.Processed), t.makeKey(table).computeEnd()) {
 		position := t.trimTable(key)
+		if bytes.Compare(position, end) >= 0 {
+			t.isQueueDrained[queue] = false
+			return
+		}
 		if budget <= 0 || !process(position, value, &budget) {
-			t.state.HasMoreWork = true
+			t.isQueueDrained[queue], t.state.HasMoreWork = false, true
 			return
 		}
 		budget--

@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+func (r *replica) lookUpCachedVersion(key string) uint64 {
+	response, err := r.shard.LookupCached(&protocol.LookupRequest{BucketId: testBucketID, Key: key})
+	require.NoError(r.t, err)
+	return response.GetObject().GetVersion()
+}
+
+func TestQueriesSeeNoUnpublishedRow(t *testing.T) {
+	r := newReplica(t)
+	_, firstVersion := r.putObject("key")
+	require.Equal(t, firstVersion, r.lookUpCachedVersion("key"))
+
+	put, batch := r.newPut("key"), r.db.NewIndexedBatch()
+	defer batch.Close()
+	_, err := r.shard.Apply(batch, firstVersion+1, r.encodeCommand(put))
+	require.NoError(t, err)
+	require.Zero(t, r.lookUpCachedVersion("key"))
+	require.Equal(t, firstVersion, r.lookUpRange("key", 0, 0).Object.Version)
+	r.requireVerdict(verdictPending, put.GetCommit().Stripe)
+
+	require.NoError(t, batch.Commit(pebble.NoSync))
+	r.shard.Publish()
+	require.Equal(t, firstVersion+1, r.lookUpCachedVersion("key"))
+}
+
+func TestLoadDiscardsCachedRows(t *testing.T) {
+	r := newReplica(t)
+	r.putObject("key")
+	require.NoError(t, r.db.Delete(r.shard.keyPrefix.makeVersionKey(testBucketID, "key"), pebble.NoSync))
+	require.NoError(t, r.shard.Load(r.db))
+	require.Nil(t, r.lookUpRange("key", 0, 0))
+}
+
+func TestLargeRowInvalidatesCachedRow(t *testing.T) {
+	r := newReplica(t)
+	r.putObject("key")
+	commit := &protocol.Commit{Write: r.newWrite(), Object: &protocol.Object{Size: MaxCachedRowBytes}, InlineData: make([]byte, MaxCachedRowBytes)}
+	version := r.requireOutcome(kindCommitted, newCommand("key", commit)).Version
+	require.Equal(t, version, r.lookUpRange("key", 0, 0).Object.Version)
+}
+
+// With two slots, lookups keep filling slots that concurrent writes replace.
+func TestConcurrentLookupsCacheNoStaleRow(t *testing.T) {
+	r := newIdleReplica(t)
+	r.cachedRowCount = 2
+	r.reload()
+	var publishedVersions [4]atomic.Uint64
+	var isFinished atomic.Bool
+	var readers sync.WaitGroup
+	for keyIndex := range publishedVersions {
+		readers.Go(func() {
+			for !isFinished.Load() {
+				minVersion := publishedVersions[keyIndex].Load()
+				response, _ := r.shard.Lookup(r.db, &protocol.LookupRequest{BucketId: testBucketID, Key: fmt.Sprint(keyIndex)})
+				if !assert.GreaterOrEqual(t, response.GetObject().GetVersion(), minVersion) {
+					return
+				}
+			}
+		})
+	}
+	defer readers.Wait()
+	defer isFinished.Store(true)
+	for index := range 10_000 {
+		keyIndex := index % len(publishedVersions)
+		outcome := r.requireOutcome(kindCommitted, r.newPut(fmt.Sprint(keyIndex)))
+		require.Equal(t, publishedVersions[keyIndex].Swap(outcome.Version), outcome.PreviousVersion)
+	}
+}
