@@ -127,9 +127,10 @@ func (s *Server) openHost(directory string, getGenesis func() *protocol.ClusterM
 			MemTableBytes: min(cacheBytes/8, maxMemTableBytes), SegmentBytes: min(cacheBytes/128, maxSegmentBytes),
 		},
 		FS: s.options.FS, Directory: directory, ClusterID: s.options.ClusterID, Transport: s.transport,
-		NewStateMachine: func(groupID uint32) multiraft.StateMachine { return s.newStateMachine(groupID, getGenesis()) },
-		OnLeaderChange:  s.handleLeaderChange,
-		Logger:          s.options.Logger, Registerer: s.options.Registerer,
+		NewStateMachine:   func(groupID uint32) multiraft.StateMachine { return s.newStateMachine(groupID, getGenesis()) },
+		AllowsFollowerLag: func(groupID uint32) bool { return groupID != protocol.ControlGroupID },
+		OnLeaderChange:    s.handleLeaderChange,
+		Logger:            s.options.Logger, Registerer: s.options.Registerer,
 	})
 }
 

@@ -59,7 +59,9 @@ func (l *eventLoop) dispatchEntries(g *group, entries []*raftpb.Entry, response 
 			l.applyConfigurationChange(g, entry)
 			task.hasConfigurationChange = true
 		}
-		task.isUrgent = task.isUrgent || task.hasConfigurationChange || len(entry.Data) == 0
+		if task.hasConfigurationChange || len(entry.Data) == 0 {
+			task.isUrgent, g.lastControlEntryIndex = true, entry.GetIndex()
+		}
 	}
 	count := 0
 	for ; count < len(g.proposals) && g.proposals[count].index <= lastIndex; count++ {

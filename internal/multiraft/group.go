@@ -21,8 +21,9 @@ import (
 // group is the local replica of one Raft group.
 type group struct {
 	raftlog.Replica
-	stateMachine    StateMachine
-	appliedStateKey []byte
+	stateMachine      StateMachine
+	appliedStateKey   []byte
+	allowsFollowerLag bool
 
 	// view is published before any message or result that depends on it leaves the host.
 	view atomic.Pointer[groupView]
@@ -46,8 +47,10 @@ type group struct {
 	queuedProposals []proposal // not yet given to Raft
 	proposals       []proposal // in the log, in index order
 	dispatchedIndex uint64     // the last entry given to an applier
-	applier         *applier   // runs all of applyTasks
-	applyTasks      []*applyTask
+	// lastControlEntryIndex is the last dispatched entry that began a term or changed the configuration.
+	lastControlEntryIndex uint64
+	applier               *applier // runs all of applyTasks
+	applyTasks            []*applyTask
 
 	election          electionState
 	silentLeaderTicks int

@@ -17,6 +17,10 @@ const (
 	handOverGraceTicks = 100
 	// transferPauseTicks follow a failed transfer, during which proposals were refused.
 	transferPauseTicks = 20
+	// Appends announce a lagging group's commit index once per maxAnnouncementDelay or maxUnannouncedEntries.
+	// Followers then apply runs of entries, which share one Ready and most of their cache misses.
+	maxAnnouncementDelay  = 200 * time.Millisecond
+	maxUnannouncedEntries = 32
 )
 
 // leadership is the event loop's state of one term as leader.
@@ -31,6 +35,9 @@ type leadership struct {
 	// tickedIndex and announcedIndex are the dispatched index at the last tick and at the last heartbeat.
 	tickedIndex, announcedIndex uint64
 	noQuorumTicks               int
+	// appendCommitIndex is the commit index that appends have carried since appendCommitTime.
+	appendCommitIndex uint64
+	appendCommitTime  time.Time
 
 	// A replica has caught up if it has caughtUpIndex, which was committed one or two Raft ticks ago.
 	caughtUpIndex, nextCaughtUpIndex uint64
@@ -68,7 +75,8 @@ func (l *eventLoop) tickLeader(g *group, havePeersChanged bool) {
 	}
 	// A group that stopped advancing gets a heartbeat now: it announces the commit
 	// index, and its responses reveal lost appends.
-	needsHeartbeat := g.dispatchedIndex == leader.tickedIndex && (leader.announcedIndex < g.dispatchedIndex || g.dispatchedIndex < g.log.GetLastIndex())
+	needsAnnouncement := leader.announcedIndex < g.dispatchedIndex && !g.mayFollowersLag()
+	needsHeartbeat := g.dispatchedIndex == leader.tickedIndex && (needsAnnouncement || g.dispatchedIndex < g.log.GetLastIndex())
 	leader.tickedIndex = g.dispatchedIndex
 	if havePeersChanged {
 		for _, replicaID := range g.configuration.replicaIDs {
@@ -79,14 +87,16 @@ func (l *eventLoop) tickLeader(g *group, havePeersChanged bool) {
 		}
 	}
 	if needsHeartbeat {
-		leader.announcedIndex = g.dispatchedIndex
 		l.stepLocal(g, raftpb.MsgBeat)
+	}
+	isRaftTick := l.tickCount%ticksPerRaftTick == 0
+	if needsHeartbeat || isRaftTick {
+		leader.announcedIndex = g.dispatchedIndex
 	}
 	if leader.isTransferring && l.tickCount-leader.transferTick > transferTimeoutTicks {
 		leader.isTransferring = false
 		g.node.TransferLeader(g.ReplicaID) // A transfer to the leader itself aborts the pending one.
 	}
-	isRaftTick := l.tickCount%ticksPerRaftTick == 0
 	if isRaftTick {
 		leader.caughtUpIndex, leader.nextCaughtUpIndex = leader.nextCaughtUpIndex, max(g.dispatchedIndex, leader.firstIndex)
 	}
@@ -97,6 +107,25 @@ func (l *eventLoop) tickLeader(g *group, havePeersChanged bool) {
 		l.transferLeadership(g, g.configuration.isVoter)
 	}
 	l.advanceMembership(g)
+}
+
+// mayFollowersLag reports whether a leader may delay the announcement of its commit index.
+// Elections and configuration changes are always announced promptly.
+func (g *group) mayFollowersLag() bool {
+	return g.allowsFollowerLag && g.leadership.announcedIndex >= g.lastControlEntryIndex
+}
+
+// computeAnnouncedIndex returns the commit index that an outgoing message carries.
+func (l *eventLoop) computeAnnouncedIndex(g *group, message *raftpb.Message) uint64 {
+	// No follower may apply an entry before reads at the leader wait for it.
+	index, leader := min(message.GetCommit(), g.dispatchedIndex), g.leadership
+	if leader == nil || len(message.Entries) == 0 || !g.mayFollowersLag() {
+		return index
+	}
+	if index >= leader.appendCommitIndex+maxUnannouncedEntries || l.wakeTime.Sub(leader.appendCommitTime) >= maxAnnouncementDelay {
+		leader.appendCommitIndex, leader.appendCommitTime = index, l.wakeTime
+	}
+	return min(index, leader.appendCommitIndex)
 }
 
 func (l *eventLoop) isReplicaResponsive(g *group, replicaID uint64) bool {

@@ -19,7 +19,7 @@ var ErrReplicaRemoved = errors.New("the replica was removed from this store")
 func (h *Host) newGroup(replica raftlog.Replica) *group {
 	return &group{
 		Replica: replica, stateMachine: h.options.NewStateMachine(replica.GroupID),
-		appliedStateKey: makeGroupKey(replica.GroupID, keyTagAppliedState),
+		appliedStateKey: makeGroupKey(replica.GroupID, keyTagAppliedState), allowsFollowerLag: h.options.AllowsFollowerLag(replica.GroupID),
 	}
 }
 

@@ -15,6 +15,7 @@ type eventLoop struct {
 	host        *Host
 	log         *raftlog.Log
 	tickCount   int64
+	wakeTime    time.Time // when the present iteration began
 	events      events
 	dirtyGroups []*group
 	appliers    []*applier
@@ -66,6 +67,7 @@ func (l *eventLoop) runUntilStopped() (err error) {
 		case <-done:
 			return nil
 		}
+		l.wakeTime = time.Now()
 		l.processEvents()
 		if isTick {
 			l.tick()

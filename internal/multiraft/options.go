@@ -84,9 +84,12 @@ type Options struct {
 	// The call with true precedes the term's first confirmed read, and the call
 	// with false precedes the removal or replacement of the group's keys.
 	OnLeaderChange func(groupID uint32, isLeader bool)
-	Logger         *slog.Logger
-	Registerer     prometheus.Registerer
-	Sizes          Sizes
+	// AllowsFollowerLag, if set, selects the groups whose state only the leader reads. Their
+	// followers apply entries in runs, up to 500 ms after the leader instead of 100 ms.
+	AllowsFollowerLag func(groupID uint32) bool
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
+	Sizes             Sizes
 }
 
 func (o *Options) setDefaults() {
@@ -95,6 +98,9 @@ func (o *Options) setDefaults() {
 	o.Sizes.MemTableBytes = cmp.Or(o.Sizes.MemTableBytes, 64<<20)
 	o.Sizes.SegmentBytes = cmp.Or(o.Sizes.SegmentBytes, 4<<20)
 	o.Sizes.MaxLogBytes = cmp.Or(o.Sizes.MaxLogBytes, 1<<30)
+	if o.AllowsFollowerLag == nil {
+		o.AllowsFollowerLag = func(uint32) bool { return false }
+	}
 	if o.OnLeaderChange == nil {
 		o.OnLeaderChange = func(uint32, bool) {}
 	}

@@ -170,8 +170,7 @@ func (l *eventLoop) sendMessage(g *group, message *raftpb.Message) {
 		return // The addressee is a former replica on this node.
 	}
 	p := l.getPeer(nodeID)
-	// No follower may apply an entry before reads at the leader wait for it.
-	p.batch = appendMessage(p.batch, g.GroupID, message, min(message.GetCommit(), g.dispatchedIndex))
+	p.batch = appendMessage(p.batch, g.GroupID, message, l.computeAnnouncedIndex(g, message))
 	if len(p.batch) >= targetBatchBytes {
 		l.sendBatch(p)
 	} else {
