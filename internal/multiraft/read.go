@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxInlineCallbacks run on the goroutine that released them; more go to the workers.
-	maxInlineCallbacks = 4
+	maxInlineCallbacks = 16
 	callbackChunkSize  = 64
 )
 
