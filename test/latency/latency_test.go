@@ -145,13 +145,15 @@ func TestBackground(t *testing.T) {
 	})
 	t.Run("repair", func(t *testing.T) {
 		c := startCluster(t, func(options *devcluster.Options) { options.Settings.RepairDelay.Duration = time.Second })
+		// The warmup covers the detection of the lost server.
+		const detectionDelay = 4 * time.Second
 		c.measure(func() {
 			c.ListNodes("storage")[0].Process.Kill()
-			time.Sleep(warmup + *duration)
+			time.Sleep(detectionDelay + *duration)
 			status := c.getStatus()
 			fmt.Printf("  rebuilt %d fragments during the load, %d stripes remain\n", status.Repair.RepairedFragmentCount, status.DegradedStripeCount)
 			require.Positive(t, status.Repair.RepairedFragmentCount)
-		}, rateFlag, "--keys=40000")
+		}, rateFlag, "--keys=40000", "--warmup", detectionDelay.String())
 	})
 	t.Run("scrub", func(t *testing.T) {
 		c := startCluster(t, nil)
