@@ -60,7 +60,7 @@ func (g *generator) measure(warmup, duration time.Duration, run operation) error
 	startUsage := make(chan cpuUsage, 1)
 	timer := time.AfterFunc(time.Duration(measuredStart-g.getTime()), func() { startUsage <- readCPUUsage() })
 	if g.Rate > 0 {
-		g.runOpenLoop(start, end, run)
+		g.runOpenLoop(start, measuredStart, end, run)
 	} else {
 		g.runClosedLoop(end, run)
 	}
@@ -95,8 +95,9 @@ func (g *generator) runClosedLoop(end int64, run operation) {
 }
 
 // runOpenLoop starts operations at Poisson arrival times. When the concurrency
-// limit delays one, the delay counts toward its latency.
-func (g *generator) runOpenLoop(start, end int64, run operation) {
+// limit delays one, the delay counts toward its latency. The warmup opens the
+// connections, so its backlog is not carried into the measurement.
+func (g *generator) runOpenLoop(start, measuredStart, end int64, run operation) {
 	var group sync.WaitGroup
 	var isExhausted atomic.Bool
 	arrivals := make(chan int64)
@@ -115,6 +116,9 @@ func (g *generator) runOpenLoop(start, end int64, run operation) {
 		if now > end+int64(time.Second) {
 			g.addCount("unsent_count", int64(float64(end-arrival)/meanGap))
 			break
+		}
+		if arrival < measuredStart && now >= measuredStart {
+			offset, arrival = float64(measuredStart-start), measuredStart
 		}
 		time.Sleep(time.Duration(arrival - now))
 		select {

@@ -19,7 +19,7 @@ const slowWriteThreshold = 250 * time.Millisecond
 type worker struct {
 	*generator
 	random *rand.Rand
-	// intendedStart is when the current operation was due; its latency counts from there.
+	// intendedStart is when the current operation was due; its latency counts from there. It is 0 outside a measurement.
 	intendedStart int64
 	samples       []sample
 	zones         []zone
@@ -60,7 +60,8 @@ func (w *worker) put(key string, size int64, condition client.Condition) error {
 	start := w.getTime()
 	written, err := target.put(w.ctx, key, content.NewReader(), options)
 	w.addWrite(content, start, err)
-	if _, isNative := target.(nativeStore); isNative && (errors.Is(err, client.ErrOutcomeUnknown) || w.getTime()-start > int64(slowWriteThreshold)) {
+	isSlow := w.intendedStart != 0 && w.getTime()-start > int64(slowWriteThreshold)
+	if _, isNative := target.(nativeStore); isNative && (isSlow || errors.Is(err, client.ErrOutcomeUnknown)) {
 		w.slowWrites = append(w.slowWrites, slowWrite{key: key, id: options.WriteID, version: written.IfVersion, err: err})
 	}
 	return err
