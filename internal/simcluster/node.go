@@ -1,6 +1,8 @@
 package simcluster
 
 import (
+	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +24,8 @@ type Node struct {
 	mu         sync.Mutex
 	fileSystem *filesystem.Memory
 	running    *node.Node
+	// closeRunning closes running, or waits until it has been closed after a failure.
+	closeRunning func()
 }
 
 // Start starts the server on its present file system, unless it is running.
@@ -41,8 +45,31 @@ func (n *Node) Start() error {
 	running, err := node.Start(n.Config, environment)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.running = running
+	if err == nil {
+		n.running, n.closeRunning = running, closeOnFailure(running)
+	}
 	return err
+}
+
+// closeOnFailure acts like the exit of a failed process. A failed Pebble retries its
+// compactions without a pause until it is closed, which would stop simulated time.
+func closeOnFailure(running *node.Node) (closeNow func()) {
+	requested, closed := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(closed)
+		select {
+		case <-requested:
+		case <-running.Done():
+			if errors.Is(running.Err(), context.Canceled) {
+				<-requested // Shutdown is closing it.
+			}
+		}
+		_ = running.Close() // Injected faults make Close fail.
+	}()
+	return func() {
+		close(requested)
+		<-closed
+	}
 }
 
 // GetRunning returns the server, or nil if it is stopped. A server that has failed by itself is returned until Kill.
@@ -96,10 +123,10 @@ func (n *Node) SetClockOffset(offset time.Duration) { n.clockOffset.Store(int64(
 // server does after the copy of its file system is visible to anyone.
 func (n *Node) stop(survive func(*filesystem.Memory) *filesystem.Memory) {
 	n.mu.Lock()
-	running := n.running
-	n.running, n.fileSystem = nil, survive(n.fileSystem)
+	closeRunning := n.closeRunning
+	n.running, n.closeRunning, n.fileSystem = nil, nil, survive(n.fileSystem)
 	n.mu.Unlock()
-	if running != nil {
-		_ = running.Close() // Injected faults make Close fail, and its effects are discarded.
+	if closeRunning != nil {
+		closeRunning()
 	}
 }
