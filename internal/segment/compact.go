@@ -85,7 +85,7 @@ func (m *maintainer) compactSegment() error {
 // maintainer waits for the moves, so no delete can race them. A fragment that is
 // corrupt, or that the committer refuses, stays where it is.
 func (m *maintainer) moveFragments(segmentID uint32) {
-	fragments, _, err := m.store.ListWritten(newPosition(segmentID, 0), newPosition(segmentID+1, 0), math.MaxInt)
+	fragments, _, _, err := m.store.ListWritten(newPosition(segmentID, 0), newPosition(segmentID+1, 0), math.MaxInt)
 	if err != nil {
 		m.store.options.Logger.Warn("cannot compact a segment", "segment", segmentID, "error", err)
 	}

@@ -89,7 +89,7 @@ func (m *storeModel) check(t *rapid.T) {
 	}
 	require.Equal(t, expectedIDs, scannedIDs)
 	for position, end := Position(0), m.store.GetPosition(); position < end; {
-		fragments, next, err := m.store.ListWritten(position, end, 3)
+		fragments, next, _, err := m.store.ListWritten(position, end, 3)
 		require.NoError(t, err)
 		for _, fragment := range fragments {
 			writtenIDs = append(writtenIDs, fragment.ID)

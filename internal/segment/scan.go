@@ -31,15 +31,18 @@ type WrittenFragment struct {
 
 // ListWritten returns the fragments that were written in [start, end) and still
 // exist. It stops at next once it has about limit of them. end must come from GetPosition.
-// It omits the fragments whose headers cannot be read; ScanFragments still returns them.
-func (s *Store) ListWritten(start, end Position, limit int) (fragments []WrittenFragment, next Position, err error) {
+// It omits the fragments whose headers cannot be read, which ScanFragments still returns.
+// hasGap reports pages that no header describes. They may also be holes, or follow a restart.
+func (s *Store) ListWritten(start, end Position, limit int) (fragments []WrittenFragment, next Position, hasGap bool, err error) {
 	for segmentID := start.getSegmentID(); start < end; segmentID++ {
 		endPage := min(end, newPosition(segmentID, math.MaxUint32)).getPage()
 		next = min(end, newPosition(segmentID+1, 0))
 		if !s.index.isRemovable(segmentID) {
+			expectedPage, minEndPage := start.getPage(), min(endPage, countPages(s.options.SegmentBytes))
 			err = s.scanGroups(start, endPage, func(g group) (bool, error) {
-				if len(fragments) >= limit {
-					next = newPosition(segmentID, g.getHeaderPage())
+				hasGap = hasGap || g.getHeaderPage() != expectedPage
+				if expectedPage = g.getEndPage(); len(fragments) >= limit {
+					next, minEndPage = newPosition(segmentID, g.getHeaderPage()), 0
 					return false, nil
 				}
 				live, err := s.findLiveRecords(g, len(g.records))
@@ -48,9 +51,10 @@ func (s *Store) ListWritten(start, end Position, limit int) (fragments []Written
 				}
 				return true, err
 			})
+			hasGap = hasGap || expectedPage < minEndPage
 		}
 		if err != nil && (s.Err() != nil || isOutOfDescriptors(err)) {
-			return nil, 0, err
+			return nil, 0, false, err
 		}
 		// A bad sector must not hide every later segment.
 		if ignoreNotExist(err) != nil {
@@ -61,7 +65,7 @@ func (s *Store) ListWritten(start, end Position, limit int) (fragments []Written
 			break
 		}
 	}
-	return fragments, start, nil
+	return fragments, start, hasGap, nil
 }
 
 // findLiveRecords returns up to limit of the group's records that the index refers to.

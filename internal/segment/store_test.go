@@ -491,7 +491,7 @@ func TestUnreadableSegmentAffectsOnlyItsFragments(t *testing.T) {
 		})
 		_, _, err := store.Read(fragments[0].ID, allBlocks)
 		requireCode(t, protocol.Code_CORRUPT, err)
-		written, _, err := store.ListWritten(0, store.GetPosition(), 10)
+		written, _, _, err := store.ListWritten(0, store.GetPosition(), 10)
 		require.NoError(t, err)
 		require.Equal(t, []WrittenFragment{{fragments[1].ID, newPosition(2, 0)}}, written)
 		requirePresence(t, store, true, fragments[1])

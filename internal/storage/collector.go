@@ -75,6 +75,8 @@ type collector struct {
 	passCursor   []byte
 	passPageSize int
 	nextPassAt   time.Time
+	// isPassDue means that a fragment may have lost its header before it was tracked, so only a new full pass finds it.
+	isPassDue bool
 
 	// mutex guards candidates while answers are being delivered.
 	mutex      sync.Mutex
@@ -148,10 +150,11 @@ func (c *collector) trackNewFragments() error {
 		c.listedPosition, c.skippedPosition = c.skippedPosition, noPosition
 	}
 	for c.listedPosition < end {
-		fragments, next, err := c.store.ListWritten(c.listedPosition, end, protocol.MaxBatchFragments)
+		fragments, next, hasGap, err := c.store.ListWritten(c.listedPosition, end, protocol.MaxBatchFragments)
 		if err != nil {
 			return err
 		}
+		c.isPassDue = c.isPassDue || hasGap
 		for _, fragment := range fragments {
 			if !c.track(fragment.ID, candidate{position: fragment.Position, seenAt: seenAt, isUnconfirmed: true}) {
 				c.skippedPosition = min(c.skippedPosition, fragment.Position)
@@ -175,6 +178,9 @@ func (c *collector) hasRoomInEveryShard() bool {
 // leak. A fragment that does not fit waits for the next pass.
 func (c *collector) trackFullPassPage() error {
 	now := time.Now()
+	if c.isPassDue && len(c.passCursor) == 0 {
+		c.isPassDue, c.passPageSize, c.nextPassAt = false, firstPassPageSize, now
+	}
 	if now.Before(c.nextPassAt) {
 		return nil
 	}

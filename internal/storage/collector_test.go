@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -45,6 +46,27 @@ func TestCollectorFollowsVerdicts(t *testing.T) {
 		time.Sleep(verdictDelay)
 		n.requireAbsent(dead)
 	})
+}
+
+func TestCollectorFindsFragmentWithLostHeader(t *testing.T) {
+	for _, laterWriteCount := range []int{0, 1} {
+		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			n := c.startNode("storage", 1)
+			time.Sleep(verdictDelay)
+			orphan := n.write(1, 0, 100)
+			for range laterWriteCount {
+				n.write(1, 0, 100)
+			}
+			names, err := n.memory.List("/disk-1/segments")
+			require.NoError(t, err)
+			file, err := n.memory.OpenDataFile("/disk-1/segments/" + names[0])
+			require.NoError(t, err)
+			require.NoError(t, file.PunchHole(0, filesystem.PageSize))
+			n.requirePresent(orphan)
+			time.Sleep(stageTimeout + 2*verdictDelay)
+			n.requireAbsent(orphan)
+		})
+	}
 }
 
 func TestOnlyDeadVerdictDeletes(t *testing.T) {
