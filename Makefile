@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-.PHONY: compare demo dist build test test-race test-clients soak latency lint generate
+.PHONY: compare demo dist build test test-race test-clients soak latency faults mutants lint generate
 
 build:
 	CGO_ENABLED=0 go build -o bin/cpstore ./cmd/cpstore
@@ -47,6 +47,14 @@ soak:
 
 latency:
 	cd test/latency && go test -timeout 20m -latency.duration 5s
+
+# Runs the fault harness on real processes and in simulated time. docs/testing.md lists its variables.
+faults:
+	test/faults/volume.sh
+
+# Removes each safety mechanism in turn, and requires that the fault harness reports a violation.
+mutants:
+	go test -count 1 -timeout 45m -parallel $$(($$(nproc) / 2 + 1)) -v ./test/faults/mutants -mutants
 
 lint:
 	go vet ./...

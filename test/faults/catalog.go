@@ -13,28 +13,30 @@ import (
 
 // plansByKind holds every kind of fault.
 var plansByKind = map[string]func(*fault){
-	"kill":              func(f *fault) { f.planStop(f.pickTargets(diskRoles...), (*host).stopServer) },
-	"kill-gateway":      func(f *fault) { f.planStop(f.pickHosts(config.RoleGateway, 1), (*host).stopServer) },
-	"kill-client":       (*fault).planClientKill,
-	"restart":           (*fault).planRestart,
-	"pause":             (*fault).planPause,
-	"power-loss":        func(f *fault) { f.planPowerLoss(f.pickTargets(diskRoles...)) },
-	"total-power-loss":  func(f *fault) { f.planPowerLoss(f.listServers()) },
-	"partition":         func(f *fault) { f.planPartition(false) },
-	"one-way-partition": func(f *fault) { f.planPartition(true) },
-	"isolate-leader":    (*fault).planLeaderIsolation,
-	"delay":             (*fault).planDelay,
-	"duplicate":         (*fault).planDuplicates,
-	"lost-replies":      (*fault).planLostReplies,
-	"clock":             (*fault).planClockJump,
-	"empty-disk":        (*fault).planEmptyDisk,
-	"old-disk":          (*fault).planOldDisk,
-	"flipped-bits":      (*fault).planFlippedBits,
-	"misplaced-writes":  func(f *fault) { f.planBadWrites(func(r *rules) { r.Disk.MisplacedWriteProbability = 0.1 }) },
-	"torn-writes":       func(f *fault) { f.planBadWrites(func(r *rules) { r.Disk.TornWriteProbability = 0.1 }) },
-	"failed-fsync":      func(f *fault) { f.planDiskErrors(func(r *rules) { r.Disk.IsSyncFailing = true }) },
-	"full-disk":         (*fault).planFullDisk,
-	"slow-disk":         (*fault).planSlowDisk,
+	"kill":                func(f *fault) { f.planStop(f.pickTargets(diskRoles...), (*host).stopServer) },
+	"kill-gateway":        func(f *fault) { f.planStop(f.pickHosts(config.RoleGateway, 1), (*host).stopServer) },
+	"kill-client":         (*fault).planClientKill,
+	"restart":             (*fault).planRestart,
+	"pause":               (*fault).planPause,
+	"power-loss":          func(f *fault) { f.planPowerLoss(f.pickTargets(diskRoles...)) },
+	"total-power-loss":    func(f *fault) { f.planPowerLoss(f.listServers()) },
+	"partition":           func(f *fault) { f.planPartition(false) },
+	"one-way-partition":   func(f *fault) { f.planPartition(true) },
+	"isolate-leader":      (*fault).planLeaderIsolation,
+	"delay":               (*fault).planDelay,
+	"duplicate":           (*fault).planDuplicates,
+	"lost-replies":        (*fault).planLostReplies,
+	"clock":               (*fault).planClockJump,
+	"empty-disk":          func(f *fault) { f.planDiskSwap(f.pickDiskRole(), false) },
+	"old-disk":            func(f *fault) { f.planDiskSwap(f.pickDiskRole(), true) },
+	"empty-disk-failover": func(f *fault) { f.planSwapDuringFailover(false) },
+	"old-disk-failover":   func(f *fault) { f.planSwapDuringFailover(true) },
+	"flipped-bits":        (*fault).planFlippedBits,
+	"misplaced-writes":    func(f *fault) { f.planBadWrites(func(r *rules) { r.Disk.MisplacedWriteProbability = 0.1 }) },
+	"torn-writes":         func(f *fault) { f.planBadWrites(func(r *rules) { r.Disk.TornWriteProbability = 0.1 }) },
+	"failed-fsync":        func(f *fault) { f.planDiskErrors(func(r *rules) { r.Disk.IsSyncFailing = true }) },
+	"full-disk":           (*fault).planFullDisk,
+	"slow-disk":           (*fault).planSlowDisk,
 }
 
 // Repeating a role raises its probability.
@@ -180,34 +182,56 @@ func (f *fault) planClockJump() {
 	f.inject = func() error { return f.addRules(targets, func(r *rules) { r.ClockOffset = offset }) }
 }
 
-func (f *fault) planEmptyDisk() {
-	if target := f.pickDamageTarget(false); target != nil {
-		f.planStop(f.targets, func(*host) error { return errors.Join(target.stopServer(), target.machine.emptyDisk()) })
+// planDiskSwap restarts a server with an empty disk, or with a copy from before the round. Next to other faults
+// the copy is some seconds old: a rollback that no reachable node has witnessed is outside the promises.
+func (f *fault) planDiskSwap(role string, isRollback bool) *host {
+	const witnessTime = 3 * time.Second
+	target := f.pickDamageTarget(role, false)
+	if target == nil {
+		return nil
 	}
+	swapDisk := target.machine.emptyDisk
+	if isRollback {
+		swapDisk, f.delay, f.duration = target.machine.restoreDisk, f.duration, f.delay
+		f.prepare = func() error {
+			err := target.runExclusively(target.stopServer, target.machine.saveDisk)
+			_ = target.runExclusively(target.machine.start) // A corrupted server may fail to start.
+			if role == config.RoleMetadata && (f.roundFaultCount > 1 || len(f.targets) > 1) {
+				time.Sleep(witnessTime)
+			}
+			return err
+		}
+	}
+	f.planStop([]*host{target}, func(*host) error { return errors.Join(target.stopServer(), swapDisk()) })
+	return target
 }
 
-// planOldDisk restores a copy from before the round. Next to other faults the copy is some seconds
-// old: a rollback that no reachable node has witnessed is outside the promises.
-func (f *fault) planOldDisk() {
-	const witnessTime = 3 * time.Second
-	target := f.pickDamageTarget(false)
+// planSwapDuringFailover gives a group the chance to lose commits. One metadata server misses them. Then, of the
+// two that have them, one is killed and the other returns at once with an empty or an old disk.
+func (f *fault) planSwapDuringFailover(isRollback bool) {
+	const lagTime = 1500 * time.Millisecond
+	duration, target := f.duration, f.planDiskSwap(config.RoleMetadata, isRollback)
 	if target == nil {
 		return
 	}
-	f.prepare = func() error {
-		err := target.runExclusively(target.stopServer, target.machine.saveDisk)
-		_ = target.runExclusively(target.machine.start) // A corrupted server may fail to start.
-		if f.roundFaultCount > 1 && target.Role == config.RoleMetadata {
-			time.Sleep(witnessTime)
+	peers := slices.DeleteFunc(f.pickHosts(config.RoleMetadata, 3), func(peer *host) bool { return peer == target })
+	lagging, killed, swapDisk := peers[:1], peers[1:2], f.inject
+	f.targets, f.duration = slices.Concat([]*host{target}, lagging, killed), max(duration, 2*lagTime)
+	f.inject = func() error {
+		err := lagging[0].runExclusively(lagging[0].stopServer)
+		time.Sleep(lagTime)
+		f.workload.StartBurst(2 * burstCallCount)
+		time.Sleep(lagTime / 3)
+		err = errors.Join(err, f.stopServers(killed, (*host).stopServer), swapDisk())
+		for _, restarted := range []*host{lagging[0], target} {
+			_ = restarted.runExclusively(restarted.machine.start) // A failed start is repeated after the round.
 		}
 		return err
 	}
-	f.delay, f.duration = f.duration, f.delay
-	f.planStop(f.targets, func(*host) error { return errors.Join(target.stopServer(), target.machine.restoreDisk()) })
 }
 
 func (f *fault) planFlippedBits() {
-	target, bytesPerFlip := f.pickDamageTarget(true), pickElement[int64](f.random, 16<<10, 128<<10, 1<<20)
+	target, bytesPerFlip := f.pickDamageTarget(f.pickDiskRole(), true), pickElement[int64](f.random, 16<<10, 128<<10, 1<<20)
 	if target == nil {
 		return
 	}
@@ -220,7 +244,7 @@ func (f *fault) planFlippedBits() {
 }
 
 func (f *fault) planBadWrites(change func(*rules)) {
-	if f.pickDamageTarget(true) != nil {
+	if f.pickDamageTarget(f.pickDiskRole(), true) != nil {
 		f.inject = func() error { return f.addRules(f.targets, change) }
 	}
 }

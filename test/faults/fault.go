@@ -57,12 +57,16 @@ func (f *fault) pickTargets(roles ...string) []*host {
 	return f.pickHosts(pickElement(f.random, roles...), pickElement(f.random, 1, 1, 1, 1, 1, 1, 2, 2, 3))
 }
 
+func (f *fault) pickDiskRole() string {
+	return pickElement(f.random, config.RoleStorage, config.RoleStorage, config.RoleMetadata)
+}
+
 // pickDamageTarget chooses a server that may lose durable data, or returns nil. The promises cover
 // m storage servers and a minority of each group, until the cluster has healed.
-func (f *fault) pickDamageTarget(isCorrupting bool) *host {
-	role, limit := config.RoleStorage, int(f.cluster.settings.ParityFragments)
-	if f.random.IntN(5) < 2 {
-		role, limit = config.RoleMetadata, int(f.cluster.settings.ReplicaCount/2)
+func (f *fault) pickDamageTarget(role string, isCorrupting bool) *host {
+	limit := int(f.cluster.settings.ParityFragments)
+	if role == config.RoleMetadata {
+		limit = int(f.cluster.settings.ReplicaCount / 2)
 	}
 	candidates := f.listHosts(role)
 	if damaged := filterDamagedHosts(candidates); len(damaged) >= limit {

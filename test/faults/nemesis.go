@@ -50,23 +50,25 @@ func (n *nemesis) mayBeUnreadable(start time.Time) bool {
 }
 
 // injectFaults runs rounds until duration has passed, ctx ends or a promise is broken.
+// Short rounds follow if long ones have left fewer than minRoundCount.
 func (n *nemesis) injectFaults(ctx context.Context, duration time.Duration) {
-	for start := time.Now(); time.Since(start) < duration && ctx.Err() == nil && !n.hasViolation(); {
-		n.runRound()
+	const minRoundCount = 10
+	deadline := time.Now().Add(duration)
+	for roundCount := 0; (time.Now().Before(deadline) || roundCount < minRoundCount) && ctx.Err() == nil && !n.hasViolation(); roundCount++ {
+		// One round in eight outlasts the read lease and the stage timeout, and half of those the repair delay.
+		n.runRound(n.random.IntN(8) == 0 && time.Now().Before(deadline))
 		n.recoverCluster()
-		if damaged := filterDamagedHosts(n.hosts); len(damaged) > 0 && n.random.IntN(2) == 0 {
+		if damaged := filterDamagedHosts(n.hosts); len(damaged) > 0 && n.random.IntN(2) == 0 && time.Now().Before(deadline) {
 			n.healDamage()
 		}
 		time.Sleep(drawLogUniform(n.random, n.maxShortDuration/50, n.maxShortDuration/2))
 	}
 }
 
-func (n *nemesis) runRound() {
+func (n *nemesis) runRound(isLong bool) {
 	n.roundFaultCount, n.roundDamageTargets = 1+n.random.IntN(3), nil
-	// One round in eight outlasts the read lease and the stage timeout, and half of those the repair delay.
 	settings := n.cluster.settings
 	longDuration := pickElement(n.random, settings.ReadLease.Duration*5/3, settings.RepairDelay.Duration*4/3)
-	isLong := n.random.IntN(8) == 0
 	var faults []*fault
 	for index := range n.roundFaultCount {
 		planned := &fault{nemesis: n, kind: pickElement(n.random, n.kinds...), random: rand.New(rand.NewPCG(n.random.Uint64(), 0))}

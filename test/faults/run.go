@@ -69,10 +69,12 @@ func (r *run) waitUntil(promise history.Promise, timeout time.Duration, check fu
 		elapsed := time.Since(start)
 		if err == nil {
 			return true
-		} else if elapsed >= timeout {
+		}
+		if elapsed >= timeout {
 			r.workload.AddViolation(promise, "after %s: %v", elapsed.Round(time.Second), err)
 			break
-		} else if elapsed > timeout/8 {
+		}
+		if elapsed > timeout/8 {
 			r.logger.Info("still waiting", "promise", promise, "reason", err)
 		}
 		time.Sleep(min(50*time.Millisecond+elapsed/8, timeout/32, timeout-elapsed))

@@ -92,9 +92,10 @@ func TestCheckKeyAgreesWithPlainRegister(t *testing.T) {
 				call := int64(id)*4 + rapid.Int64Range(0, 12).Draw(t, "call")
 				kind := rapid.SampledFrom([]Kind{Put, Delete, Get, Get}).Draw(t, "kind")
 				operation := newOperation(kind, Committed, id+1, uint64(id+1), call, call+rapid.Int64Range(1, 30).Draw(t, "duration"))
-				if kind == Put {
+				switch kind {
+				case Put:
 					putIDs = append(putIDs, id+1)
-				} else if kind == Get {
+				case Get:
 					seenID := rapid.SampledFrom(append([]byte{0}, putIDs[max(len(putIDs)-2, 0):]...)).Draw(t, "seen")
 					operation = newOperation(Get, map[bool]Result{true: Absent, false: Found}[seenID == 0], seenID, uint64(seenID), call, operation.Return)
 				}

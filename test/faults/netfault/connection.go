@@ -84,9 +84,9 @@ func (c *connection) deliverQueue(next segment) {
 		time.Sleep(time.Until(next.dueTime))
 		c.links.waitForRule(c.address, nil, func(rule Rule) bool { return !rule.IsSendBlocked })
 		// The caller's deadline applied to its Write, which has returned.
-		_ = c.Conn.SetWriteDeadline(time.Now().Add(time.Minute))
+		_ = c.SetWriteDeadline(time.Now().Add(time.Minute))
 		_, err := c.Conn.Write(next.data)
-		_ = c.Conn.SetWriteDeadline(time.Time{})
+		_ = c.SetWriteDeadline(time.Time{})
 		c.mutex.Lock()
 		c.queue[0], c.queue, c.queuedBytes = segment{}, c.queue[1:], c.queuedBytes-len(next.data)
 		if isEmpty = len(c.queue) == 0; !isEmpty {
