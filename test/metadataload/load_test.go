@@ -1,4 +1,4 @@
-// Package metadataload_test measures three metadata server processes with 256 shards, without storage traffic:
+// Package metadataload_test measures three metadata server processes without storage traffic:
 //
 //	go test ./test/metadataload -bench . -benchtime 1x -timeout 30m -args -keys 10000000
 package metadataload_test
@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,7 +32,6 @@ import (
 
 const (
 	bucketName  = "runs"
-	shardCount  = 256
 	routerCount = 8
 	// inlineBytes makes a row about as large as that of a stripe.
 	inlineBytes = 100
@@ -40,6 +40,7 @@ const (
 
 var (
 	keyCount     = flag.Int("keys", 200_000, "number of keys to load")
+	shardCount   = flag.Uint("shards", 256, "number of shards")
 	loadDuration = flag.Duration("load-duration", 10*time.Second, "duration of each timed load")
 	basePort     = flag.Int("base-port", 0, "first of the cluster's 100 ports; 0 reserves free ones")
 )
@@ -51,6 +52,8 @@ type load struct {
 	store    *client.Client
 	routers  []*routing.Router
 	bucketID uint32
+	// awaitedKeyCount keys follow the loaded ones.
+	awaitedKeyCount int
 }
 
 func formatKey(index int) string {
@@ -58,7 +61,7 @@ func formatKey(index int) string {
 }
 
 func (l *load) callShard(ctx context.Context, index int, key string, newRequest func(shardID uint32) rpc.Request) error {
-	shardID := protocol.ComputeShardID(l.bucketID, key, shardCount)
+	shardID := protocol.ComputeShardID(l.bucketID, key, uint32(*shardCount))
 	return l.routers[index%routerCount].CallGroup(ctx, shardID, newRequest(shardID))
 }
 
@@ -122,30 +125,81 @@ func (l *load) measureServerCPU(b *testing.B) (total time.Duration) {
 	return total
 }
 
-// runTimedLoad runs commits and lookups of uniformly random keys side by side.
-func (l *load) runTimedLoad(b *testing.B, commitConcurrency, lookupConcurrency int) {
+// stream is the traffic of one kind of operation.
+type stream struct {
+	concurrency int
+	// perSecond, unless it is 0, schedules the operations. Latency then counts from the scheduled time.
+	perSecond float64
+}
+
+// keyPicker returns the index of a key. It is safe for concurrent use.
+type keyPicker func() int
+
+func pickUniformKey() int { return rand.IntN(*keyCount) }
+
+type globalSource struct{}
+
+func (globalSource) Uint64() uint64 { return rand.Uint64() }
+
+// newZipfPicker scatters the ranks, so that popular keys share no block of the database.
+func newZipfPicker() keyPicker {
+	const largePrime = 2_654_435_761
+	zipf := rand.NewZipf(rand.New(globalSource{}), 1.1, 1, uint64(*keyCount-1))
+	return func() int { return int(zipf.Uint64() * largePrime % uint64(*keyCount)) }
+}
+
+// run returns the achieved rate and a sample of the latencies.
+func (s stream) run(pickKey keyPicker, operate func(ctx context.Context, index int) error) (perSecond float64, latencies []time.Duration, err error) {
+	const sampleInterval = 16
+	var mutex sync.Mutex
+	startTime := time.Now()
+	isBeforeDeadline := func(int) bool { return time.Since(startTime) < *loadDuration }
+	perSecond, err = runClosedLoop(s.concurrency, isBeforeDeadline, func(ctx context.Context, index int) error {
+		sendTime := time.Now()
+		if s.perSecond > 0 {
+			sendTime = startTime.Add(time.Duration(float64(index) / s.perSecond * float64(time.Second)))
+			time.Sleep(time.Until(sendTime))
+		}
+		err := operate(ctx, pickKey())
+		if index%sampleInterval == 0 {
+			mutex.Lock()
+			defer mutex.Unlock()
+			latencies = append(latencies, time.Since(sendTime))
+		}
+		return err
+	})
+	return perSecond, latencies, err
+}
+
+// runTimedLoad runs commits and lookups side by side.
+func (l *load) runTimedLoad(b *testing.B, pickKey keyPicker, commits, lookups stream) {
 	var loops errgroup.Group
 	var commitRate, lookupRate float64
-	deadline, startCPU := time.Now().Add(*loadDuration), l.measureServerCPU(b)
-	isBeforeDeadline := func(int) bool { return time.Now().Before(deadline) }
+	var commitLatencies, lookupLatencies []time.Duration
+	startCPU := l.measureServerCPU(b)
 	loops.Go(func() (err error) {
-		commitRate, err = runClosedLoop(commitConcurrency, isBeforeDeadline, func(ctx context.Context, _ int) error { return l.commitKey(ctx, rand.IntN(*keyCount)) })
+		commitRate, commitLatencies, err = commits.run(pickKey, l.commitKey)
 		return err
 	})
 	loops.Go(func() (err error) {
-		lookupRate, err = runClosedLoop(lookupConcurrency, isBeforeDeadline, func(ctx context.Context, _ int) error { return l.lookUpKey(ctx, rand.IntN(*keyCount)) })
+		lookupRate, lookupLatencies, err = lookups.run(pickKey, l.lookUpKey)
 		return err
 	})
 	require.NoError(b, loops.Wait())
 	b.ReportMetric(commitRate, "commits/s")
 	b.ReportMetric(lookupRate, "lookups/s")
-	b.ReportMetric(float64((l.measureServerCPU(b)-startCPU).Microseconds())/loadDuration.Seconds()/(commitRate+lookupRate), "server-cpu-us/op")
+	b.ReportMetric((l.measureServerCPU(b)-startCPU).Seconds()/loadDuration.Seconds(), "server-cores")
+	reportLatencies(b, "commit-", commitLatencies)
+	reportLatencies(b, "lookup-", lookupLatencies)
 }
 
-func reportLatencies(b *testing.B, latencies []time.Duration) {
+func reportLatencies(b *testing.B, prefix string, latencies []time.Duration) {
+	if len(latencies) == 0 {
+		return
+	}
 	slices.Sort(latencies)
-	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
-	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
+	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, prefix+"p50-ms")
+	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, prefix+"p99-ms")
 }
 
 func (l *load) measureListing(b *testing.B, delimiter string, keysPerEntry int) {
@@ -159,17 +213,19 @@ func (l *load) measureListing(b *testing.B, delimiter string, keysPerEntry int) 
 		require.Len(b, page.Entries, client.MaxPageSize)
 		require.Contains(b, formatKey(firstIndex+client.MaxPageSize*keysPerEntry), page.Entries[client.MaxPageSize-1].Key)
 	}
-	reportLatencies(b, latencies)
+	reportLatencies(b, "", latencies)
 }
 
 // measureWakeUp times 3,000 waiters, each on its own key, from the start of the commit to the wake-up.
 func (l *load) measureWakeUp(b *testing.B) {
 	const waiterCount = 3000
+	firstIndex := *keyCount + l.awaitedKeyCount
+	l.awaitedKeyCount += waiterCount
 	var waiters errgroup.Group
 	commitTimes, wakeTimes := make([]time.Time, waiterCount), make([]time.Time, waiterCount)
 	for index := range waiterCount {
 		waiters.Go(func() error {
-			_, err := l.store.Wait(b.Context(), bucketName, formatKey(*keyCount+index), 0)
+			_, err := l.store.Wait(b.Context(), bucketName, formatKey(firstIndex+index), 0)
 			wakeTimes[index] = time.Now()
 			return err
 		})
@@ -177,7 +233,7 @@ func (l *load) measureWakeUp(b *testing.B) {
 	time.Sleep(time.Second)
 	_, err := runClosedLoop(4, func(index int) bool { return index < waiterCount }, func(ctx context.Context, index int) error {
 		commitTimes[index] = time.Now()
-		return l.commitKey(ctx, *keyCount+index)
+		return l.commitKey(ctx, firstIndex+index)
 	})
 	require.NoError(b, err)
 	require.NoError(b, waiters.Wait())
@@ -185,13 +241,13 @@ func (l *load) measureWakeUp(b *testing.B) {
 	for index, commitTime := range commitTimes {
 		latencies = append(latencies, wakeTimes[index].Sub(commitTime))
 	}
-	reportLatencies(b, latencies)
+	reportLatencies(b, "", latencies)
 }
 
 func BenchmarkMetadata(b *testing.B) {
 	startTime := time.Now()
 	l := &load{cluster: testcluster.Start(b, func(options *devcluster.Options) {
-		options.GatewayCount, options.StorageNodeCount, options.Settings.ShardCount = 0, 6, shardCount
+		options.GatewayCount, options.StorageNodeCount, options.Settings.ShardCount = 0, 6, uint32(*shardCount)
 		options.BasePort = cmp.Or(*basePort, options.BasePort)
 	})}
 	fmt.Printf("the cluster was ready after %s\n", time.Since(startTime))
@@ -209,9 +265,16 @@ func BenchmarkMetadata(b *testing.B) {
 	require.NoError(b, err)
 	fmt.Printf("loaded %d keys at %.0f commits/s\n", *keyCount, rate)
 
-	b.Run("lookups", func(b *testing.B) { l.runTimedLoad(b, 0, 2048) })
-	b.Run("commits", func(b *testing.B) { l.runTimedLoad(b, 2048, 0) })
-	b.Run("mixed", func(b *testing.B) { l.runTimedLoad(b, 2048, 2048) })
+	saturating := stream{concurrency: 2048}
+	for _, keys := range []struct {
+		name string
+		pick keyPicker
+	}{{"zipf", newZipfPicker()}, {"uniform", pickUniformKey}} {
+		b.Run(keys.name+"-target", func(b *testing.B) { l.runTimedLoad(b, keys.pick, stream{4096, 80_000}, stream{4096, 300_000}) })
+		b.Run(keys.name+"-mixed", func(b *testing.B) { l.runTimedLoad(b, keys.pick, saturating, saturating) })
+		b.Run(keys.name+"-lookups", func(b *testing.B) { l.runTimedLoad(b, keys.pick, stream{}, saturating) })
+		b.Run(keys.name+"-commits", func(b *testing.B) { l.runTimedLoad(b, keys.pick, saturating, stream{}) })
+	}
 	b.Run("list", func(b *testing.B) { l.measureListing(b, "", 1) })
 	b.Run("list-prefixes", func(b *testing.B) { l.measureListing(b, "/", filesPerRun) })
 	b.Run("wake-up", l.measureWakeUp)
