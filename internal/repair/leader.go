@@ -50,7 +50,7 @@ func (l *leader) handleChange(change topologyChange) {
 	for _, diskID := range change.reopenedDiskIDs {
 		l.unauditedDisks[diskID] = true
 	}
-	if change.hasNewEvacuation {
+	if change.isRoundObsolete {
 		l.cancelRound()
 	}
 	if change.hasHealthChanged {

@@ -113,6 +113,11 @@ func (l *leader) takeCensus(ctx context.Context, topology *topology) (*census, e
 		for index, inspected := range inspections {
 			c.addStripe(topology.assessStripe(inspected), records[index])
 		}
+		// A large shard takes minutes to scan, so the counts so far are reported as lower bounds.
+		l.updateReport(func(report *protocol.RepairReport) {
+			report.DegradedStripeCount = max(report.DegradedStripeCount, c.degradedCount)
+			report.UnreadableStripeCount = max(report.UnreadableStripeCount, c.unreadableCount)
+		})
 		return err
 	})
 	if err == nil {

@@ -73,16 +73,17 @@ func (t *topology) getRetryInterval() time.Duration {
 type topologyChange struct {
 	// hasHealthChanged includes the addition of a disk.
 	hasHealthChanged bool
-	// hasNewEvacuation means that the order of a round in progress is out of date.
-	hasNewEvacuation bool
-	reopenedDiskIDs  []uint32
+	// isRoundObsolete means that a new evacuation changes the order of a round in progress, or that every disk has returned.
+	isRoundObsolete bool
+	reopenedDiskIDs []uint32
 }
 
 func compareTopologies(previous, current *topology) (change topologyChange) {
+	change.isRoundObsolete = previous.hasUnhealthyDisk && !current.hasUnhealthyDisk
 	for _, disk := range current.view.Disks() {
 		previousDisk, previousHealth, health := previous.view.Disk(disk.Id), previous.health[disk.Id], current.health[disk.Id]
 		change.hasHealthChanged = change.hasHealthChanged || previousDisk == nil || health != previousHealth
-		change.hasNewEvacuation = change.hasNewEvacuation || (health.mustEvacuate() && !previousHealth.mustEvacuate())
+		change.isRoundObsolete = change.isRoundObsolete || (health.mustEvacuate() && !previousHealth.mustEvacuate())
 		if previousDisk != nil && disk.OpenCount > previousDisk.OpenCount {
 			change.reopenedDiskIDs = append(change.reopenedDiskIDs, disk.Id)
 		}
