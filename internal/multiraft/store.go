@@ -115,6 +115,9 @@ func (h *Host) openDatabase() (err error) {
 			return err
 		}
 	}
+	if err := filesystem.RemoveWriteAheadLogs(h.options.FS, h.getPath(stateDirectoryName)); err != nil {
+		return err
+	}
 	h.databaseOptions = h.makeDatabaseOptions()
 	h.db, err = pebble.Open(h.getPath(stateDirectoryName), h.databaseOptions)
 	if err != nil {

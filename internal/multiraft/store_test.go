@@ -3,6 +3,8 @@ package multiraft
 import (
 	"errors"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -177,5 +179,28 @@ func TestReopenWithSameRegisterer(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, host.Close())
 		require.ErrorIs(t, host.JoinGroup(0, protocol.NewReplicaID(1, 1)), errStopped)
+	}
+}
+
+func TestOpenReturnsWhenDiskFillsUp(t *testing.T) {
+	for allowedWriteCount, isOpen := int64(0), false; !isOpen; allowedWriteCount++ {
+		memory := filesystem.NewMemory()
+		options := Options{FS: memory, Directory: "raft", Sizes: GetSmallSizes()}
+		host, err := Open(options)
+		require.NoError(t, err)
+		require.NoError(t, host.Close())
+		var writeCount atomic.Int64
+		memory.SetFaultHook(func(operation filesystem.Operation, _ string) error {
+			if operation == filesystem.OperationWrite && writeCount.Add(1) > allowedWriteCount {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		if host, err = Open(options); err == nil {
+			isOpen, err = true, host.Close()
+		} else {
+			require.ErrorContains(t, err, syscall.ENOSPC.Error())
+		}
+		require.NotErrorIs(t, err, ErrCorrupt)
 	}
 }

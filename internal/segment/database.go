@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,7 +36,7 @@ type database struct {
 }
 
 func openDatabase(store *Store) (*database, error) {
-	if err := removeWriteAheadLogs(store); err != nil {
+	if err := filesystem.RemoveWriteAheadLogs(store.options.FS, store.joinPath(indexDirectory)); err != nil {
 		return nil, err
 	}
 	d := &database{store: store}
@@ -70,18 +69,6 @@ func openDatabase(store *Store) (*database, error) {
 	}
 	d.db = db
 	return d, nil
-}
-
-// removeWriteAheadLogs removes the empty logs that Pebble creates despite DisableWAL.
-// pebble.Open would flush them, and it retries a failed flush for ever.
-func removeWriteAheadLogs(store *Store) error {
-	names, err := store.options.FS.List(store.joinPath(indexDirectory))
-	for _, name := range names {
-		if strings.HasSuffix(name, ".log") {
-			err = errors.Join(err, store.options.FS.Remove(store.joinPath(indexDirectory, name)))
-		}
-	}
-	return err
 }
 
 func (d *database) fail(err error) error {
