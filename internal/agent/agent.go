@@ -67,10 +67,7 @@ func Open(options Options) (*Agent, error) {
 	}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	if options.Server != nil {
-		rpc.Handle(options.Server, protocol.Method_GET_WITNESS, rpc.AccessNode,
-			func(_ context.Context, _ *rpc.Call, request *protocol.GetWitnessRequest) (rpc.Message, error) {
-				return &protocol.GetWitnessResponse{Count: a.witness.getCount(request.StoreId)}, nil
-			})
+		rpc.Handle(options.Server, protocol.Method_GET_WITNESS, rpc.AccessNode, a.handleGetWitness)
 		rpc.Handle(options.Server, protocol.Method_GET_HEARTBEAT, rpc.AccessNode, a.getHeartbeat)
 		a.workers.Go(a.enforceRevocations)
 	}
@@ -86,6 +83,14 @@ func Open(options Options) (*Agent, error) {
 		}
 	})
 	return a, nil
+}
+
+func (a *Agent) handleGetWitness(_ context.Context, _ *rpc.Call, request *protocol.GetWitnessRequest) (rpc.Message, error) {
+	response := &protocol.GetWitnessResponse{Count: a.witness.getCount(request.StoreId)}
+	if view := a.options.Router.View(); request.KnownEpoch > 0 && view.Epoch() > request.KnownEpoch {
+		response.Changes = view.Delta(request.KnownEpoch)
+	}
+	return response, nil
 }
 
 // AddWitnessSource adds another source of sync counts to the answers of GET_WITNESS.

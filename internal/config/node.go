@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -112,6 +114,13 @@ func (s Server) GetDiskPaths() []string {
 		return []string{filepath.Join(s.DataDirectory, "disk")}
 	}
 	return s.Disks
+}
+
+// ListMountedPaths returns the disks outside DataDirectory. The operator creates their directories.
+func (s Server) ListMountedPaths() []string {
+	return slices.DeleteFunc(slices.Clone(s.Disks), func(path string) bool {
+		return strings.HasPrefix(filepath.Clean(path), filepath.Clean(s.DataDirectory)+string(filepath.Separator))
+	})
 }
 
 // LoadNode reads and validates a node configuration file.

@@ -35,7 +35,7 @@ func newStorageNode(number int) *protocol.Node {
 }
 
 func newDisk(path string, storeID uint64) *protocol.Disk {
-	return &protocol.Disk{Path: path, StoreId: storeID, CapacityBytes: 100 * gibibyte, FreeBytes: 50 * gibibyte, StoredBytes: 40 * gibibyte}
+	return &protocol.Disk{Path: path, StoreId: storeID, CapacityBytes: 100 * gibibyte, FreeBytes: 50 * gibibyte}
 }
 
 // newTestGenesis has one metadata server per element of racks.

@@ -118,6 +118,7 @@ func TestSpaceUpdateThresholds(t *testing.T) {
 		{"no longer full", 0, 20 * gibibyte, 40 * gibibyte, true, true},
 	} {
 		disk, report := newDisk("/a", 1), newUsableReport()
+		disk.StoredBytes = report.StoredBytes
 		disk.FreeBytes, report.FreeBytes, report.StoredBytes = test.recordedFree, test.reportedFree, test.reportedStored
 		require.Equal(t, test.expectedUrgent, isSpaceUpdateNeeded(disk, report, false), test.name)
 		require.Equal(t, test.expectedWhenDue, isSpaceUpdateNeeded(disk, report, true), test.name)

@@ -7,6 +7,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+const lostMetadataAdvice = "the metadata servers have lost their state; restore their directories, or empty this node's to give up its data"
+
 func validateRegistration(request *protocol.RegisterNodeRequest) error {
 	node := request.GetNode()
 	switch {
@@ -42,6 +44,9 @@ func (d *draft) registerNode(request *protocol.RegisterNodeRequest) (*protocol.R
 		return nil, err
 	}
 	node := d.findNode(request.Node.Name)
+	if node == nil && request.PreviousStartId != 0 {
+		return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "node %q has registered before, but the cluster map does not list it: %s", request.Node.Name, lostMetadataAdvice)
+	}
 	if node.GetStartId() != request.StartId {
 		if node.GetStartId() != request.PreviousStartId {
 			return &protocol.RegisterNodeResponse{StartId: node.GetStartId()}, nil
@@ -73,6 +78,11 @@ func (d *draft) checkRegistration(node *protocol.Node, request *protocol.Registe
 		if disk != nil && disk.NodeId != node.GetId() {
 			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "disk %q of node %q belongs to node %q; empty it or move it back",
 				listedDisk.Path, listed.Name, getRecord(d.Nodes, disk.NodeId).Name)
+		}
+		// Only a registered disk receives fragments. These shards would declare all of them dead.
+		if disk == nil && listedDisk.StoredBytes > 0 {
+			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "disk %q of node %q holds %d bytes of fragments, but the cluster map does not list it: %s",
+				listedDisk.Path, listed.Name, listedDisk.StoredBytes, lostMetadataAdvice)
 		}
 		if disk == nil && listedDisk.StoreId != 0 {
 			newDiskCount++

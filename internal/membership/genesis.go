@@ -175,12 +175,8 @@ func (m *Member) handleGetGenesis(_ context.Context, _ *rpc.Call, request *proto
 	}
 	response := &protocol.GetGenesisResponse{
 		Node:            m.describeNode(m.host.StoreID()),
+		Genesis:         m.record.GetGenesis(),
 		IsClusterFormed: m.record != nil || m.isAdopting || m.hasQuarantine || view != nil,
-	}
-	if request.KnownEpoch == 0 {
-		response.Genesis = m.record.GetGenesis()
-	} else if view.Epoch() > request.KnownEpoch {
-		response.Changes = view.Delta(request.KnownEpoch)
 	}
 	if request.IsCoordinator && !response.IsClusterFormed {
 		m.unformedReportCount++

@@ -23,7 +23,7 @@ type witnessAnswer struct {
 }
 
 // checkForRollback waits until enough nodes have said that they saw no sync count above the store's.
-// The local map is as old as the disk, so each poll also fetches the metadata servers' newer maps,
+// The local map is as old as the disk, so each poll also fetches the witnesses' newer maps,
 // and the newest one decides whose answers are required.
 func (m *Member) checkForRollback(ctx context.Context) error {
 	syncCount, startTime := m.host.SyncCount(), time.Now()
@@ -76,18 +76,16 @@ func (m *Member) collectAnswers(ctx context.Context, answers map[uint32]witnessA
 
 func (m *Member) askWitness(ctx context.Context, node *protocol.Node, knownEpoch uint64) (witnessAnswer, bool) {
 	var peer protocol.GetGenesisResponse
-	if node.Role == protocol.Role_ROLE_METADATA {
-		if !m.callPeer(ctx, node.Address, protocol.Method_GET_GENESIS, &protocol.GetGenesisRequest{KnownEpoch: knownEpoch}, &peer) {
-			return witnessAnswer{}, false
-		}
-		if peer.Changes != nil {
-			m.options.Router.Install(peer.Changes)
-		}
+	if node.Role == protocol.Role_ROLE_METADATA && !m.callPeer(ctx, node.Address, protocol.Method_GET_GENESIS, &protocol.GetGenesisRequest{}, &peer) {
+		return witnessAnswer{}, false
 	}
 	var response protocol.GetWitnessResponse
-	hasAnswered := m.callPeer(ctx, node.Address, protocol.Method_GET_WITNESS, &protocol.GetWitnessRequest{StoreId: m.host.StoreID()}, &response)
-	if !hasAnswered {
+	request := &protocol.GetWitnessRequest{StoreId: m.host.StoreID(), KnownEpoch: knownEpoch}
+	if !m.callPeer(ctx, node.Address, protocol.Method_GET_WITNESS, request, &response) {
 		return witnessAnswer{}, false
+	}
+	if response.Changes != nil {
+		m.options.Router.Install(response.Changes)
 	}
 	return witnessAnswer{storeID: peer.GetNode().GetStoreId(), witnessedCount: response.Count}, true
 }

@@ -62,6 +62,10 @@ func (s *Server) handleGetVerdicts(ctx context.Context, _ *rpc.Call, request *pr
 	if count := len(request.FragmentIds) / protocol.FragmentIDSize; count > protocol.MaxBatchFragments {
 		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "request names %d fragments, the limit is %d", count, protocol.MaxBatchFragments)
 	}
+	if s.options.Router.View().Disk(request.DiskId).GetStoreId() != request.DiskStoreId {
+		s.options.Router.PromptRefresh()
+		return nil, protocol.Errorf(protocol.Code_STALE_MAP, "the cluster map does not list store %016x as disk %d", request.DiskStoreId, request.DiskId)
+	}
 	fragmentIDs, err := protocol.ParseFragmentIDs(request.FragmentIds)
 	if err != nil {
 		return nil, err

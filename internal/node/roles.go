@@ -8,8 +8,8 @@ import (
 
 func (n *Node) startStorage() error {
 	server, err := storage.Start(n.ctx, storage.Options{
-		Node: n.config.ToProto(), DiskPaths: n.config.GetDiskPaths(), FS: n.environment.FS, ClusterID: n.config.ClusterID,
-		Router: n.router, Server: n.server, Agent: n.agent,
+		Node: n.config.ToProto(), DiskPaths: n.config.GetDiskPaths(), MountedPaths: n.config.ListMountedPaths(),
+		FS: n.environment.FS, ClusterID: n.config.ClusterID, Router: n.router, Server: n.server, Agent: n.agent,
 		WallClock: n.environment.WallClock, Logger: n.environment.Logger, Registerer: n.registry,
 	})
 	if err != nil {

@@ -27,8 +27,6 @@ type GetGenesisRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender forms the genesis if no initial server knows of a cluster.
 	IsCoordinator bool `protobuf:"varint,1,opt,name=is_coordinator,json=isCoordinator,proto3" json:"is_coordinator,omitempty"`
-	// If positive, the response holds the map changes after this epoch.
-	KnownEpoch    uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -70,13 +68,6 @@ func (x *GetGenesisRequest) GetIsCoordinator() bool {
 	return false
 }
 
-func (x *GetGenesisRequest) GetKnownEpoch() uint64 {
-	if x != nil {
-		return x.KnownEpoch
-	}
-	return 0
-}
-
 type GetGenesisResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The responder.
@@ -84,8 +75,7 @@ type GetGenesisResponse struct {
 	// The map of epoch 1, if the responder has it.
 	Genesis *ClusterMap `protobuf:"bytes,2,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	// The responder knows that the cluster exists, even if it lacks the genesis.
-	IsClusterFormed bool        `protobuf:"varint,3,opt,name=is_cluster_formed,json=isClusterFormed,proto3" json:"is_cluster_formed,omitempty"`
-	Changes         *ClusterMap `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
+	IsClusterFormed bool `protobuf:"varint,3,opt,name=is_cluster_formed,json=isClusterFormed,proto3" json:"is_cluster_formed,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -139,13 +129,6 @@ func (x *GetGenesisResponse) GetIsClusterFormed() bool {
 		return x.IsClusterFormed
 	}
 	return false
-}
-
-func (x *GetGenesisResponse) GetChanges() *ClusterMap {
-	if x != nil {
-		return x.Changes
-	}
-	return nil
 }
 
 // MembershipRecord is a metadata store's durable record of its place in the
@@ -215,16 +198,13 @@ var File_bootstrap_proto protoreflect.FileDescriptor
 
 const file_bootstrap_proto_rawDesc = "" +
 	"\n" +
-	"\x0fbootstrap.proto\x12\acpstore\x1a\x11cluster_map.proto\"[\n" +
+	"\x0fbootstrap.proto\x12\acpstore\x1a\x11cluster_map.proto\":\n" +
 	"\x11GetGenesisRequest\x12%\n" +
-	"\x0eis_coordinator\x18\x01 \x01(\bR\risCoordinator\x12\x1f\n" +
-	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
-	"knownEpoch\"\xc1\x01\n" +
+	"\x0eis_coordinator\x18\x01 \x01(\bR\risCoordinator\"\x92\x01\n" +
 	"\x12GetGenesisResponse\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.cpstore.NodeR\x04node\x12-\n" +
 	"\agenesis\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\agenesis\x12*\n" +
-	"\x11is_cluster_formed\x18\x03 \x01(\bR\x0fisClusterFormed\x12-\n" +
-	"\achanges\x18\x04 \x01(\v2\x13.cpstore.ClusterMapR\achanges\"\x83\x01\n" +
+	"\x11is_cluster_formed\x18\x03 \x01(\bR\x0fisClusterFormed\"\x83\x01\n" +
 	"\x10MembershipRecord\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12-\n" +
 	"\agenesis\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\agenesis\x12%\n" +
@@ -253,14 +233,13 @@ var file_bootstrap_proto_goTypes = []any{
 var file_bootstrap_proto_depIdxs = []int32{
 	3, // 0: cpstore.GetGenesisResponse.node:type_name -> cpstore.Node
 	4, // 1: cpstore.GetGenesisResponse.genesis:type_name -> cpstore.ClusterMap
-	4, // 2: cpstore.GetGenesisResponse.changes:type_name -> cpstore.ClusterMap
-	4, // 3: cpstore.MembershipRecord.genesis:type_name -> cpstore.ClusterMap
-	4, // 4: cpstore.MembershipRecord.map:type_name -> cpstore.ClusterMap
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 2: cpstore.MembershipRecord.genesis:type_name -> cpstore.ClusterMap
+	4, // 3: cpstore.MembershipRecord.map:type_name -> cpstore.ClusterMap
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_bootstrap_proto_init() }

@@ -26,7 +26,6 @@ func (m *GetGenesisRequest) CloneVT() *GetGenesisRequest {
 	}
 	r := new(GetGenesisRequest)
 	r.IsCoordinator = m.IsCoordinator
-	r.KnownEpoch = m.KnownEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -46,7 +45,6 @@ func (m *GetGenesisResponse) CloneVT() *GetGenesisResponse {
 	r.Node = m.Node.CloneVT()
 	r.Genesis = m.Genesis.CloneVT()
 	r.IsClusterFormed = m.IsClusterFormed
-	r.Changes = m.Changes.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -86,9 +84,6 @@ func (this *GetGenesisRequest) EqualVT(that *GetGenesisRequest) bool {
 	if this.IsCoordinator != that.IsCoordinator {
 		return false
 	}
-	if this.KnownEpoch != that.KnownEpoch {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -112,9 +107,6 @@ func (this *GetGenesisResponse) EqualVT(that *GetGenesisResponse) bool {
 		return false
 	}
 	if this.IsClusterFormed != that.IsClusterFormed {
-		return false
-	}
-	if !this.Changes.EqualVT(that.Changes) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -182,11 +174,6 @@ func (m *GetGenesisRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.KnownEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownEpoch))
-		i--
-		dAtA[i] = 0x10
-	}
 	if m.IsCoordinator {
 		i--
 		if m.IsCoordinator {
@@ -229,16 +216,6 @@ func (m *GetGenesisResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Changes != nil {
-		size, err := m.Changes.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x22
 	}
 	if m.IsClusterFormed {
 		i--
@@ -341,9 +318,6 @@ func (m *GetGenesisRequest) SizeVT() (n int) {
 	if m.IsCoordinator {
 		n += 2
 	}
-	if m.KnownEpoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownEpoch))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -364,10 +338,6 @@ func (m *GetGenesisResponse) SizeVT() (n int) {
 	}
 	if m.IsClusterFormed {
 		n += 2
-	}
-	if m.Changes != nil {
-		l = m.Changes.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -443,25 +413,6 @@ func (m *GetGenesisRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCoordinator = bool(v != 0)
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KnownEpoch", wireType)
-			}
-			m.KnownEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.KnownEpoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -605,42 +556,6 @@ func (m *GetGenesisResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsClusterFormed = bool(v != 0)
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Changes", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Changes == nil {
-				m.Changes = &ClusterMap{}
-			}
-			if err := m.Changes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1367,8 +1367,10 @@ func (x *GroupStatus) GetIsUnderReplicated() bool {
 }
 
 type GetWitnessRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreId       uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// If positive, the response holds the witness's map changes after this epoch.
+	KnownEpoch    uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1410,10 +1412,18 @@ func (x *GetWitnessRequest) GetStoreId() uint64 {
 	return 0
 }
 
+func (x *GetWitnessRequest) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
 type GetWitnessResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest count seen for the store.
-	Count         uint64 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Count         uint64      `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Changes       *ClusterMap `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1453,6 +1463,13 @@ func (x *GetWitnessResponse) GetCount() uint64 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *GetWitnessResponse) GetChanges() *ClusterMap {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
 }
 
 var File_control_proto protoreflect.FileDescriptor
@@ -1564,11 +1581,14 @@ const file_control_proto_rawDesc = "" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12,\n" +
 	"\x06report\x18\x03 \x01(\v2\x14.cpstore.GroupReportR\x06report\x12.\n" +
-	"\x13is_under_replicated\x18\x04 \x01(\bR\x11isUnderReplicated\".\n" +
+	"\x13is_under_replicated\x18\x04 \x01(\bR\x11isUnderReplicated\"O\n" +
 	"\x11GetWitnessRequest\x12\x19\n" +
-	"\bstore_id\x18\x01 \x01(\x06R\astoreId\"*\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1f\n" +
+	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
+	"knownEpoch\"Y\n" +
 	"\x12GetWitnessResponse\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\x04R\x05countB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12-\n" +
+	"\achanges\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\achangesB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once
@@ -1631,11 +1651,12 @@ var file_control_proto_depIdxs = []int32{
 	6,  // 14: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
 	8,  // 15: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
 	7,  // 16: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	27, // 17: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -724,7 +724,9 @@ type GetVerdictsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	DiskId uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// Concatenated fragment IDs.
-	FragmentIds   []byte `protobuf:"bytes,2,opt,name=fragment_ids,json=fragmentIds,proto3" json:"fragment_ids,omitempty"`
+	FragmentIds []byte `protobuf:"bytes,2,opt,name=fragment_ids,json=fragmentIds,proto3" json:"fragment_ids,omitempty"`
+	// Must equal Disk.store_id, so that a cluster judges only the disks that it has admitted.
+	DiskStoreId   uint64 `protobuf:"fixed64,3,opt,name=disk_store_id,json=diskStoreId,proto3" json:"disk_store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,6 +773,13 @@ func (x *GetVerdictsRequest) GetFragmentIds() []byte {
 		return x.FragmentIds
 	}
 	return nil
+}
+
+func (x *GetVerdictsRequest) GetDiskStoreId() uint64 {
+	if x != nil {
+		return x.DiskStoreId
+	}
+	return 0
 }
 
 type GetVerdictsResponse struct {
@@ -929,10 +938,11 @@ const file_metadata_proto_rawDesc = "" +
 	"\x11GetOutcomeRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
-	"\x05write\x18\x03 \x01(\v2\x0e.cpstore.WriteR\x05write\"P\n" +
+	"\x05write\x18\x03 \x01(\v2\x0e.cpstore.WriteR\x05write\"t\n" +
 	"\x12GetVerdictsRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12!\n" +
-	"\ffragment_ids\x18\x02 \x01(\fR\vfragmentIds\"b\n" +
+	"\ffragment_ids\x18\x02 \x01(\fR\vfragmentIds\x12\"\n" +
+	"\rdisk_store_id\x18\x03 \x01(\x06R\vdiskStoreId\"b\n" +
 	"\x13GetVerdictsResponse\x12\x1a\n" +
 	"\bverdicts\x18\x01 \x01(\fR\bverdicts\x12/\n" +
 	"\tredirects\x18\x02 \x03(\v2\x11.cpstore.RedirectR\tredirects\"T\n" +

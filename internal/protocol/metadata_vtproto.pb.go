@@ -5,6 +5,7 @@
 package protocol
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -270,6 +271,7 @@ func (m *GetVerdictsRequest) CloneVT() *GetVerdictsRequest {
 	}
 	r := new(GetVerdictsRequest)
 	r.DiskId = m.DiskId
+	r.DiskStoreId = m.DiskStoreId
 	if rhs := m.FragmentIds; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -693,6 +695,9 @@ func (this *GetVerdictsRequest) EqualVT(that *GetVerdictsRequest) bool {
 		return false
 	}
 	if string(this.FragmentIds) != string(that.FragmentIds) {
+		return false
+	}
+	if this.DiskStoreId != that.DiskStoreId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1418,6 +1423,12 @@ func (m *GetVerdictsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskStoreId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiskStoreId))
+		i--
+		dAtA[i] = 0x19
+	}
 	if len(m.FragmentIds) > 0 {
 		i -= len(m.FragmentIds)
 		copy(dAtA[i:], m.FragmentIds)
@@ -1784,6 +1795,9 @@ func (m *GetVerdictsRequest) SizeVT() (n int) {
 	l = len(m.FragmentIds)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DiskStoreId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3479,6 +3493,16 @@ func (m *GetVerdictsRequest) UnmarshalVT(dAtA []byte) error {
 				m.FragmentIds = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskStoreId", wireType)
+			}
+			m.DiskStoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DiskStoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

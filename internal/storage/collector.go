@@ -215,7 +215,7 @@ func (c *collector) listDueFragments() []protocol.FragmentID {
 func (c *collector) settle(ctx context.Context, ids []protocol.FragmentID) (expired []protocol.FragmentID) {
 	exchangeCtx, cancel := c.limitExchange(ctx)
 	defer cancel()
-	err := fetchVerdicts(exchangeCtx, c.disk.options.Router, c.diskID, ids, func(answers []answer) {
+	err := fetchVerdicts(exchangeCtx, c.disk.options.Router, c.diskID, c.disk.storeID, ids, func(answers []answer) {
 		var dead []protocol.FragmentID
 		for _, a := range answers {
 			if a.verdict == protocol.Verdict_VERDICT_DEAD {

@@ -3,7 +3,9 @@ package storage
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +50,11 @@ func newDisk(options *Options, path string) *disk {
 }
 
 func (d *disk) open() error {
+	if slices.Contains(d.options.MountedPaths, d.path) {
+		if _, err := d.options.FS.Stat(d.path); err != nil {
+			return fmt.Errorf("mount the disk or, if it is new, create its directory: %w", err)
+		}
+	}
 	store, err := segment.Open(segment.Options{FS: d.options.FS, Directory: d.path, ClusterID: d.options.ClusterID, Logger: d.options.Logger})
 	if err != nil {
 		return err

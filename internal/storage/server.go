@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,11 +31,13 @@ type Options struct {
 	// Node has the name, address and failure domains to register.
 	Node      *protocol.Node
 	DiskPaths []string
-	FS        filesystem.FS
-	ClusterID string
-	Router    *routing.Router
-	Server    *rpc.Server
-	Agent     *agent.Agent
+	// MountedPaths holds the DiskPaths that are never created, so that a disk which is not mounted stays offline.
+	MountedPaths []string
+	FS           filesystem.FS
+	ClusterID    string
+	Router       *routing.Router
+	Server       *rpc.Server
+	Agent        *agent.Agent
 	// WallClock schedules scrubs across restarts. It defaults to time.Now.
 	WallClock  func() time.Time
 	Logger     *slog.Logger
@@ -48,6 +51,8 @@ type Server struct {
 	rebuilder *rebuilder
 	cancel    context.CancelFunc
 	running   sync.WaitGroup
+	// isRefused is set while the control leader refuses the registration.
+	isRefused atomic.Bool
 }
 
 // Start recovers the disks and serves them; registration continues in the
@@ -131,7 +136,7 @@ func (s *Server) IsReady() bool {
 			isReady = true
 		}
 	}
-	return isReady
+	return isReady && !s.isRefused.Load()
 }
 
 // register announces the node and then starts its heartbeats.
@@ -145,6 +150,7 @@ func (s *Server) register(ctx context.Context) {
 			}
 		}
 		response, err := s.options.Agent.Register(ctx, s.options.Node, records)
+		s.isRefused.Store(err != nil)
 		if err == nil {
 			s.options.Agent.StartHeartbeats(response.NodeId, func(heartbeat *protocol.HeartbeatRequest) {
 				for i, diskID := range response.DiskIds[:min(len(response.DiskIds), len(s.disks))] {

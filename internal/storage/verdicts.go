@@ -25,6 +25,7 @@ type answer struct {
 type verdictQuery struct {
 	router     *routing.Router
 	diskID     uint32
+	storeID    uint64
 	shardCount uint32
 	deliver    func([]answer)
 
@@ -35,11 +36,11 @@ type verdictQuery struct {
 // fetchVerdicts asks about fragments of a disk, in one batch per metadata
 // server. It passes each answer to deliver once, concurrently and as soon as it
 // arrives, and returns an error if any is missing. The router must have a map.
-func fetchVerdicts(ctx context.Context, router *routing.Router, diskID uint32, ids []protocol.FragmentID, deliver func([]answer)) error {
+func fetchVerdicts(ctx context.Context, router *routing.Router, diskID uint32, storeID uint64, ids []protocol.FragmentID, deliver func([]answer)) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	query := verdictQuery{router: router, diskID: diskID, shardCount: router.View().Settings().ShardCount, deliver: deliver}
+	query := verdictQuery{router: router, diskID: diskID, storeID: storeID, shardCount: router.View().Settings().ShardCount, deliver: deliver}
 	query.unanswered = groupByShard(ids, query.shardCount)
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
@@ -74,7 +75,7 @@ func (q *verdictQuery) askServer(ctx context.Context, address string, shardIDs [
 		var response protocol.GetVerdictsResponse
 		_, err := q.router.Pool().Call(ctx, address, rpc.Request{
 			Method:   protocol.Method_GET_VERDICTS,
-			Message:  &protocol.GetVerdictsRequest{DiskId: q.diskID, FragmentIds: protocol.EncodeFragmentIDs(ids)},
+			Message:  &protocol.GetVerdictsRequest{DiskId: q.diskID, DiskStoreId: q.storeID, FragmentIds: protocol.EncodeFragmentIDs(ids)},
 			Response: &response,
 		})
 		if err != nil {
