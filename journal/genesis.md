@@ -27,7 +27,7 @@ added server and gets new replica IDs.
 ## What remains
 
 - If every initial server is emptied before any of them starts again, they form a new cluster. Nothing on them can
-  tell this from a first start.
+  tell this from a first start. The storage servers are kept out of it; see [majority-loss](majority-loss.md).
 - If a majority is wiped while the cluster forms, it never gets a quorum. It held no data; empty them all.
 - The random crash-and-wipe test does not find the counterexample to a single poll: with the second poll removed,
   all 60 seeds still pass. That rule rests on the argument above.

@@ -83,7 +83,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newWaitCommand(), a.newResolveCommand(), a.newWriteIDCommand(), a.newBucketCommand())
 	addGroup("Runs", a.newPublishCommand(), a.newDownloadCommand())
 	addGroup("Administration", a.newStatusCommand(), a.newFsckCommand(), a.newLocateCommand(), a.newKeyCommand(), a.newDrainCommand(), a.newSettingsCommand(), a.newBenchCommand())
-	addGroup("Servers", append(a.newNodeCommands(), a.newDevCommand(), a.newInitCommand(), a.newStartCommand())...)
+	addGroup("Servers", append(a.newNodeCommands(), a.newDevCommand(), a.newInitCommand(), a.newStartCommand(), a.newRecoverCommand())...)
 	root.AddCommand(a.newVersionCommand())
 	return root
 }

@@ -33,27 +33,34 @@ func (a *application) newNodeCommand(name, short string) *cobra.Command {
 		Short: short,
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			path, err := a.getConfigPath()
-			if err != nil {
-				return err
-			}
-			nodeConfig, err := config.LoadNode(path)
+			nodeConfig, err := a.loadNodeConfig()
 			if err != nil {
 				return err
 			}
 			if name != "node" && name != nodeConfig.Role {
-				return newUsageError("%s has role %s, expected %s", path, nodeConfig.Role, name)
+				return newUsageError("node %s has role %s, expected %s", nodeConfig.Name, nodeConfig.Role, name)
 			}
-			logOptions := &slog.HandlerOptions{Level: logLevel}
-			var handler slog.Handler = slog.NewTextHandler(a.stderr, logOptions)
-			if a.isJSON {
-				handler = slog.NewJSONHandler(a.stderr, logOptions)
-			}
-			return node.Run(command.Context(), nodeConfig, node.NewEnvironment(slog.New(handler)))
+			return node.Run(command.Context(), nodeConfig, node.NewEnvironment(a.newLogger(logLevel)))
 		},
 	}
 	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	return command
+}
+
+func (a *application) loadNodeConfig() (config.Node, error) {
+	path, err := a.getConfigPath()
+	if err != nil {
+		return config.Node{}, err
+	}
+	return config.LoadNode(path)
+}
+
+func (a *application) newLogger(level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if a.isJSON {
+		return slog.New(slog.NewJSONHandler(a.stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(a.stderr, options))
 }
 
 func (a *application) newInitCommand() *cobra.Command {
@@ -72,6 +79,10 @@ func (a *application) newInitCommand() *cobra.Command {
 			deployment, err := inventory.Write(nodes, arguments[1], rotationStep)
 			if err != nil {
 				return err
+			}
+			if deployment.IsGenesisOutdated {
+				fmt.Fprintf(a.stderr, "note: a cluster forms with the settings and metadata addresses of the first init, and the inventory now differs.\n"+
+					"If the cluster has never formed, run init on a new directory. Otherwise 'cpstore settings' changes the settings.\n")
 			}
 			clusterID, isTLS := deployment.Client.ClusterID, deployment.Client.CACertificate != ""
 			return a.printResult(map[string]any{"cluster_id": clusterID, "node_count": len(deployment.Nodes), "tls": isTLS},

@@ -3,10 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -16,18 +18,27 @@ import (
 )
 
 func (a *application) newStatusCommand() *cobra.Command {
-	return &cobra.Command{
+	var waitTimeout time.Duration
+	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the nodes, the shards, repair and reclamation",
 		Args:  cobra.NoArgs,
-		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, _ []string) error {
-			status, err := admin.GetStatus(ctx, router)
-			if err != nil {
+		RunE: a.runWithRouter(func(ctx context.Context, router *routing.Router, _ []string) error {
+			ctx, cancel := context.WithTimeout(ctx, cmp.Or(waitTimeout, a.requestTimeout))
+			defer cancel()
+			getStatus := admin.GetStatus
+			if waitTimeout != 0 {
+				getStatus = admin.WaitUntilHealthy
+			}
+			status, err := getStatus(ctx, router)
+			if status == nil {
 				return err
 			}
-			return a.printResult(status, "%s", formatStatus(status))
+			return errors.Join(err, a.printResult(status, "%s", formatStatus(status)))
 		}),
 	}
+	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait up to `DURATION` until nothing is down, degraded or draining; otherwise exit with 1")
+	return command
 }
 
 func formatStatus(status *admin.Status) string {
@@ -49,6 +60,9 @@ func formatStatus(status *admin.Status) string {
 		var disks []string
 		for _, disk := range node.Disks {
 			description := fmt.Sprintf("disk %d: %s", disk.ID, humanize.IBytes(disk.StoredBytes))
+			if disk.IsOffline || disk.State != "active" {
+				description += " at " + quoteText(disk.Path)
+			}
 			if disk.State != "active" {
 				description += " " + disk.State
 			}

@@ -54,9 +54,16 @@ func (v *View) merge(delta *protocol.ClusterMap) *View {
 	return next
 }
 
+// RecoveryEpochGap is added to the epoch when lost metadata is recovered. A process may have cached records
+// that the recovery lost, so a Delta over half of this gap or more is the complete map.
+const RecoveryEpochGap = 1 << 21
+
 // Delta returns the records that changed after afterEpoch, secrets included; 0 gives the complete map.
 // The caller owns the message and its slices, but not the records.
 func (v *View) Delta(afterEpoch uint64) *protocol.ClusterMap {
+	if afterEpoch+RecoveryEpochGap/2 <= v.epoch {
+		afterEpoch = 0
+	}
 	delta := &protocol.ClusterMap{
 		Epoch:     v.epoch,
 		BaseEpoch: afterEpoch,

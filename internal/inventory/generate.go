@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/google/renameio/v2"
 
@@ -23,6 +25,8 @@ const (
 type Deployment struct {
 	Nodes  []config.Node
 	Client config.Client
+	// IsGenesisOutdated is set if the inventory's settings or metadata addresses are not those that the cluster forms with.
+	IsGenesisOutdated bool
 }
 
 // Generate builds the configurations for a valid inventory.
@@ -37,6 +41,8 @@ func Generate(inventory Inventory, secrets *Secrets) (Deployment, error) {
 	}
 	deployment := Deployment{Client: template.GetClientConfig()}
 	deployment.Client.AccessKey, deployment.Client.SecretKey = secrets.Genesis.AdminAccessKey, secrets.Genesis.AdminSecretKey
+	deployment.IsGenesisOutdated = inventory.Settings != secrets.Genesis.Settings ||
+		slices.ContainsFunc(secrets.Genesis.MetadataAddresses, func(address string) bool { return !slices.Contains(template.MetadataAddresses, address) })
 	for _, server := range inventory.Servers {
 		node := template
 		node.Server = server
@@ -76,6 +82,10 @@ func Write(inventory Inventory, directory, rotationStep string) (Deployment, err
 	if err != nil {
 		return Deployment{}, err
 	}
+	// The first admin key may have been replaced since.
+	if previous, err := config.LoadClient(filepath.Join(directory, ClientFileName)); err == nil && previous.ClusterID == secrets.ClusterID {
+		deployment.Client.AccessKey, deployment.Client.SecretKey = previous.AccessKey, previous.SecretKey
+	}
 	// The secrets come first: no configuration may exist whose secrets could be lost.
 	if err := config.WriteFile(secretsPath, secrets); err != nil {
 		return Deployment{}, err
@@ -94,10 +104,29 @@ func (d Deployment) writeFiles(directory string) error {
 			return err
 		}
 	}
+	if err := d.removeUnlistedNodes(directory); err != nil {
+		return err
+	}
 	if d.Client.CACertificate != "" {
 		if err := renameio.WriteFile(filepath.Join(directory, CAFileName), []byte(d.Client.CACertificate), 0o644); err != nil {
 			return err
 		}
 	}
 	return config.WriteFile(filepath.Join(directory, ClientFileName), d.Client)
+}
+
+// removeUnlistedNodes removes the files of this cluster's nodes that have left the inventory, which `start` would run.
+func (d Deployment) removeUnlistedNodes(directory string) error {
+	entries, err := os.ReadDir(filepath.Join(directory, NodesDirectoryName))
+	for _, entry := range entries {
+		name, isConfig := strings.CutSuffix(entry.Name(), ".toml")
+		if !isConfig || slices.ContainsFunc(d.Nodes, func(node config.Node) bool { return node.Name == name }) {
+			continue
+		}
+		path := GetNodePath(directory, name)
+		if node, loadErr := config.LoadNode(path); loadErr == nil && node.ClusterID == d.Client.ClusterID && node.Name == name {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return err
 }

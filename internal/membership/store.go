@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 	"io/fs"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -40,7 +42,7 @@ func (m *Member) openStore() error {
 	if err := errors.Join(storeErr, quarantineErr, filesystem.CreateDirectory(m.options.FS, raftDirectory)); err != nil {
 		return err
 	}
-	record, err := m.loadRecord()
+	record, err := readRecord(m.options.FS, m.joinPath(storeDirectoryName))
 	if err != nil {
 		return err
 	}
@@ -103,9 +105,9 @@ func (m *Member) replaceStore(cause error) error {
 	return m.openStore()
 }
 
-// loadRecord returns nil if the store has no record.
-func (m *Member) loadRecord() (*protocol.MembershipRecord, error) {
-	contents, err := filesystem.ReadFile(m.options.FS, m.joinPath(storeDirectoryName, recordFileName))
+// readRecord returns nil if the store has no record.
+func readRecord(fileSystem vfs.FS, storePath string) (*protocol.MembershipRecord, error) {
+	contents, err := filesystem.ReadFile(fileSystem, fileSystem.PathJoin(storePath, recordFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -117,16 +119,23 @@ func (m *Member) loadRecord() (*protocol.MembershipRecord, error) {
 // saveRecord makes the record durable, and only then visible to peers.
 func (m *Member) saveRecord(genesis, clusterMap *protocol.ClusterMap) error {
 	record := &protocol.MembershipRecord{StoreId: m.host.StoreID(), Genesis: genesis, Map: clusterMap}
-	contents, err := encodeRecord(record)
-	if err == nil {
-		err = filesystem.ReplaceFile(m.options.FS, m.joinPath(storeDirectoryName, recordFileName), contents)
-	}
-	if err != nil {
-		return fmt.Errorf("save the %s file: %w", recordFileName, err)
+	if err := writeRecord(m.options.FS, m.joinPath(storeDirectoryName), record); err != nil {
+		return err
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.record = record
+	return nil
+}
+
+func writeRecord(fileSystem vfs.FS, storePath string, record *protocol.MembershipRecord) error {
+	contents, err := encodeRecord(record)
+	if err == nil {
+		err = filesystem.ReplaceFile(fileSystem, fileSystem.PathJoin(storePath, recordFileName), contents)
+	}
+	if err != nil {
+		return fmt.Errorf("save the %s file: %w", recordFileName, err)
+	}
 	return nil
 }
 

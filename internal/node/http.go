@@ -73,4 +73,3 @@ func newCheckHandler(isPassing func() bool) http.Handler {
 		http.Error(writer, http.StatusText(statusCode), statusCode)
 	})
 }
-

@@ -84,7 +84,7 @@ func Start(nodeConfig config.Node, environment Environment) (*Node, error) {
 	startRole := map[string]func() error{
 		config.RoleStorage: n.startStorage, config.RoleMetadata: n.startMetadata, config.RoleGateway: n.startGateway,
 	}[nodeConfig.Role]
-	for _, step := range []func() error{nodeConfig.Validate, n.lockDirectory, n.connect, startRole, n.serveHTTP} {
+	for _, step := range []func() error{nodeConfig.Validate, n.openDataDirectory, n.connect, startRole, n.serveHTTP} {
 		if err := step(); err != nil {
 			return nil, errors.Join(fmt.Errorf("start node %s: %w", nodeConfig.Name, err), n.Close())
 		}
@@ -147,14 +147,18 @@ func (n *Node) runInBackground(task func() error) {
 	})
 }
 
-func (n *Node) lockDirectory() error {
-	fileSystem, directory := n.environment.FS, n.config.DataDirectory
-	if err := filesystem.CreateDirectory(fileSystem, directory); err != nil {
+func (n *Node) openDataDirectory() error {
+	if err := filesystem.CreateDirectory(n.environment.FS, n.config.DataDirectory); err != nil {
 		return err
 	}
+	return n.lockDirectory(n.config.DataDirectory)
+}
+
+func (n *Node) lockDirectory(directory string) error {
+	fileSystem := n.environment.FS
 	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, "LOCK"))
 	if err != nil {
-		return fmt.Errorf("data directory %s is locked by another process: %w", directory, err)
+		return fmt.Errorf("lock data directory %s, which a running node may be using: %w", directory, err)
 	}
 	n.closers = append(n.closers, lock.Close)
 	return nil

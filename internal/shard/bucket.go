@@ -22,6 +22,15 @@ func (s *Shard) loadBuckets(r *reader) {
 	}
 }
 
+// GetHighestBucketID returns the highest ID of a bucket that the shard has written to, or 0.
+// It must not run concurrently with Apply.
+func (s *Shard) GetHighestBucketID() (highestID uint32) {
+	for bucketID := range s.buckets {
+		highestID = max(highestID, bucketID)
+	}
+	return highestID
+}
+
 // checkBucket refuses a sealed bucket: its name may now belong to another bucket.
 func (s *Stats) checkBucket(bucketID uint32) *protocol.Error {
 	if s.sealedBuckets[bucketID] {

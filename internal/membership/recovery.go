@@ -1,0 +1,172 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/curlew-genomics/cpstore/internal/control"
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/shard"
+)
+
+const (
+	// recoveryDirectoryName holds the new store until it is complete.
+	recoveryDirectoryName = "recovery"
+	// originalDirectoryName keeps the store that a recovery replaced.
+	originalDirectoryName = "before-recovery"
+)
+
+// RecoveryOptions configures Recover.
+type RecoveryOptions struct {
+	// Node is the metadata server that will host every group, and Directory its data directory.
+	Node      *protocol.Node
+	Directory string
+	// SourceDirectories holds the data directories of all survivors, which may include Directory.
+	SourceDirectories []string
+	FS                vfs.FS
+	ClusterID         string
+	Logger            *slog.Logger
+}
+
+// recovery is the state of one Recover call.
+type recovery struct {
+	RecoveryOptions
+	sources      []*multiraft.OfflineStore
+	survivingMap *protocol.ClusterMap
+}
+
+// Recover builds a new store from the newest surviving replica of each shard and the newest surviving map, and
+// makes it the only voter of every group. Entries that no source holds are lost. No server may be using
+// the directories. A failed call can be repeated; journal/majority-loss.md has the reasoning.
+func Recover(ctx context.Context, options RecoveryOptions) error {
+	r := &recovery{RecoveryOptions: options}
+	originalPath := r.FS.PathJoin(r.Directory, originalDirectoryName)
+	if _, err := r.FS.Stat(originalPath); !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(fmt.Errorf("%s is left from an earlier recovery: move it away, or rename it to %s if that is missing", originalPath, storeDirectoryName), err)
+	}
+	err := r.openSources()
+	if err == nil {
+		err = r.buildStore(ctx)
+	}
+	for _, source := range r.sources {
+		err = errors.Join(err, source.Close())
+	}
+	if err != nil {
+		return err
+	}
+	storePath := r.FS.PathJoin(r.Directory, storeDirectoryName)
+	if err := r.FS.Rename(storePath, originalPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := r.FS.Rename(r.FS.PathJoin(r.Directory, recoveryDirectoryName), storePath); err != nil {
+		return err
+	}
+	return filesystem.SyncDirectory(r.FS, r.Directory)
+}
+
+func (r *recovery) openSources() error {
+	for _, directory := range r.SourceDirectories {
+		record, err := readRecord(r.FS, r.FS.PathJoin(directory, storeDirectoryName))
+		if err != nil {
+			return fmt.Errorf("%s: %w", directory, err)
+		}
+		if record.GetMap() == nil {
+			r.Logger.Warn("skipping a directory without replicas", "directory", directory)
+			continue
+		}
+		source, err := multiraft.OpenOffline(r.makeHostOptions(r.FS.PathJoin(directory, storeDirectoryName)))
+		if err != nil {
+			return err
+		}
+		r.sources = append(r.sources, source)
+		r.observeMap(record.Map)
+	}
+	if r.survivingMap == nil {
+		return fmt.Errorf("none of %q holds a metadata store", r.SourceDirectories)
+	}
+	return nil
+}
+
+// observeMap keeps the newest complete map. Each was committed by the control group.
+func (r *recovery) observeMap(clusterMap *protocol.ClusterMap) {
+	if clusterMap.Epoch > r.survivingMap.GetEpoch() {
+		r.survivingMap = clusterMap
+	}
+}
+
+func (r *recovery) makeHostOptions(storePath string) multiraft.Options {
+	return multiraft.Options{FS: r.FS, Directory: r.FS.PathJoin(storePath, raftDirectoryName), ClusterID: r.ClusterID, Logger: r.Logger, NewStateMachine: r.newStateMachine}
+}
+
+func newShard(groupID uint32) *shard.Shard {
+	return shard.New(groupID, shard.Options{KeyPrefix: multiraft.KeyPrefix(groupID)})
+}
+
+func (r *recovery) newStateMachine(groupID uint32) multiraft.StateMachine {
+	if groupID == protocol.ControlGroupID {
+		return control.NewStateMachine(nil, r.observeMap)
+	}
+	return newShard(groupID)
+}
+
+// chooseSources returns the source of each shard, by shard ID.
+func (r *recovery) chooseSources() (sources []*multiraft.OfflineStore, err error) {
+	var missingShardIDs []uint32
+	for shardID := range r.survivingMap.Settings.ShardCount {
+		source, err := multiraft.FindNewestStore(r.sources, shardID)
+		if err != nil {
+			return nil, err
+		}
+		if sources = append(sources, source); source == nil {
+			missingShardIDs = append(missingShardIDs, shardID)
+		}
+	}
+	if len(missingShardIDs) > 0 {
+		return nil, fmt.Errorf("shards %v have no replica in %q: add the data directories of the other survivors", missingShardIDs, r.SourceDirectories)
+	}
+	return sources, nil
+}
+
+// buildStore fills the recovery directory. The control group restarts with the recovered map as its genesis.
+func (r *recovery) buildStore(ctx context.Context) (err error) {
+	sources, err := r.chooseSources()
+	if err != nil {
+		return err
+	}
+	storePath := r.FS.PathJoin(r.Directory, recoveryDirectoryName)
+	if err := r.FS.RemoveAll(storePath); err != nil {
+		return err
+	}
+	host, err := multiraft.Open(r.makeHostOptions(storePath))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, host.Close()) }()
+	survivor := r.Node.CloneVT()
+	survivor.StoreId = host.StoreID()
+	recoveredMap, err := control.NewRecoveredMap(r.survivingMap, survivor)
+	if err != nil {
+		return err
+	}
+	replicaID := recoveredMap.Groups[0].Replicas[0].Id
+	for index, source := range sources {
+		shardID := uint32(index)
+		machine := newShard(shardID)
+		if err := errors.Join(ctx.Err(), host.ImportGroup(source, shardID, replicaID), machine.Load(host.DB())); err != nil {
+			return fmt.Errorf("recover shard %d: %w", shardID, err)
+		}
+		control.AddRecoveredBuckets(recoveredMap, machine.GetHighestBucketID())
+		r.Logger.Info("recovered a shard", "shard_id", shardID, "object_count", machine.GetStats().ObjectCount)
+	}
+	if err := host.BootstrapGroup(protocol.ControlGroupID, replicaID, []uint64{replicaID}); err != nil {
+		return err
+	}
+	return writeRecord(r.FS, storePath, &protocol.MembershipRecord{StoreId: host.StoreID(), Genesis: recoveredMap, Map: recoveredMap})
+}

@@ -1,0 +1,85 @@
+package operations
+
+import (
+	"net/http"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/config"
+)
+
+const exitUnavailable = 6
+
+func TestLostMajorityReturns(t *testing.T) {
+	d, load := deploy(t)
+	load.stop()
+	d.processes["metadata-1"].Kill()
+	d.processes["metadata-2"].Kill()
+	require.Equal(t, exitUnavailable, d.run("stat", bucketName+"/key-0", "--request-timeout", "2s").ExitCode)
+	d.startNodes("metadata-1", "metadata-2")
+	load.resume()
+	d.waitUntilHealthy()
+	load.finish()
+}
+
+func TestRecoverFromLostMajority(t *testing.T) {
+	d, load := deploy(t)
+	load.stop()
+	// The survivor has caught up, so this recovery must lose nothing.
+	d.waitUntilHealthy()
+	d.destroyNodes("metadata-1", "metadata-2")
+	recoverCommand := []string{"recover", "--config", d.getNodePath("metadata-3"), "--accept-data-loss"}
+	require.Contains(t, d.run(recoverCommand...).Stderr, "a running node")
+	d.processes["metadata-3"].Kill()
+	require.Contains(t, d.run(recoverCommand[:3]...).Stderr, "LOST")
+
+	require.Contains(t, d.runSuccessfully(recoverCommand...), "LOST")
+	d.startNodes("metadata-3")
+	d.startNodes("metadata-1", "metadata-2")
+	d.waitUntilHealthy()
+	load.finish()
+
+	// The groups have three voters again.
+	d.destroyNodes("metadata-3")
+	load.resume()
+	d.startNodes("metadata-3")
+	d.waitUntilHealthy()
+	load.finish()
+}
+
+func TestStorageServersRefuseAClusterThatFormedAgain(t *testing.T) {
+	d, load := deploy(t)
+	load.stop()
+	metadataNames := d.listNames(config.RoleMetadata)
+	for _, name := range metadataNames {
+		d.processes[name].Kill()
+	}
+	for _, name := range metadataNames {
+		require.NoError(t, os.Rename(d.getServer(name).DataDirectory, d.joinPath(name)))
+	}
+	d.startNodes(metadataNames...)
+
+	// Two storage servers keep running, one restarts, and one also loses its cached map.
+	d.processes["storage-1"].Stop()
+	d.destroyNodes("storage-2")
+	d.launchNodes("storage-1", "storage-2")
+	for _, name := range []string{"storage-1", "storage-2"} {
+		d.waitForLog(name, "the metadata servers have lost their state")
+		statusCode, _ := d.fetchURL(d.getServer(name).HTTPAddress, "/readyz")
+		require.Equal(t, http.StatusServiceUnavailable, statusCode)
+	}
+	require.Len(t, decodeOutput[admin.Status](d, "status").Nodes, len(metadataNames))
+
+	d.destroyNodes(append(metadataNames, "storage-2")...)
+	for _, name := range metadataNames {
+		require.NoError(t, os.Rename(d.joinPath(name), d.getServer(name).DataDirectory))
+	}
+	d.startNodes(metadataNames...)
+	d.destroyNodes(d.listNames(config.RoleStorage)...)
+	d.startNodes(d.listNames(config.RoleStorage)...)
+	d.waitUntilHealthy()
+	load.finish()
+}
