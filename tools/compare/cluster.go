@@ -8,9 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/bench"
 	"github.com/curlew-genomics/cpstore/internal/devcluster"
 	"github.com/curlew-genomics/cpstore/internal/inventory"
 	"github.com/curlew-genomics/cpstore/internal/supervisor"
@@ -24,7 +24,6 @@ const (
 
 	storageServerCount = 6
 	maxGatewayCount    = 16
-	peerAccessKey      = "compare"
 	startTimeout       = 90 * time.Second
 )
 
@@ -41,9 +40,10 @@ type cluster struct {
 	// directory is empty unless the store is running.
 	directory string
 	processes []*supervisor.Process
-	// benchArguments tell `cpstore bench` how to reach the store.
-	benchArguments []string
-	peerSecretKey  string
+	// configPath is set for cpstore only, and s3Endpoints for every other store and for cpstore's gateways.
+	configPath           string
+	s3Endpoints          []string
+	accessKey, secretKey string
 }
 
 // start launches the processes in a new directory, unless they are running.
@@ -54,7 +54,7 @@ func (c *cluster) start(ctx context.Context) (err error) {
 	if c.directory, err = os.MkdirTemp(c.dataDirectory, "compare-"); err != nil {
 		return err
 	}
-	c.peerSecretKey = rand.Text()
+	c.accessKey, c.secretKey = "compare", rand.Text()
 	switch c.storeName {
 	case storeMinIO:
 		return c.startMinIO()
@@ -92,8 +92,26 @@ func (c *cluster) startCpstore(ctx context.Context, usesGateways bool) error {
 		return err
 	}
 	c.processes = started.ListProcesses()
-	c.benchArguments = []string{"--config", filepath.Join(c.directory, inventory.ClientFileName), "--s3-endpoints=" + strings.Join(started.S3Endpoints, ",")}
+	c.configPath, c.s3Endpoints = filepath.Join(c.directory, inventory.ClientFileName), started.S3Endpoints
+	c.accessKey, c.secretKey = started.AccessKey, started.SecretKey
 	return nil
+}
+
+// getClientEnvironment returns the whole environment of a generator or an S3 client.
+func (c *cluster) getClientEnvironment() []string {
+	return []string{
+		"HOME=" + c.directory, "CPSTORE_CONFIG=" + c.configPath,
+		"AWS_ACCESS_KEY_ID=" + c.accessKey, "AWS_SECRET_ACCESS_KEY=" + c.secretKey, "AWS_REGION=us-east-1", "AWS_EC2_METADATA_DISABLED=true",
+	}
+}
+
+// prepareBucket returns the name of a bucket that does not exist yet.
+func (c *cluster) prepareBucket(ctx context.Context) (string, error) {
+	bucket := bench.NewBucketName()
+	if c.storeName == storeSeaweed {
+		return bucket, c.growSeaweedVolumes(ctx, bucket)
+	}
+	return bucket, nil
 }
 
 // startPeerProcess runs a command in the cluster's directory and with only the given environment,

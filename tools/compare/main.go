@@ -75,7 +75,7 @@ func newCommand() *cobra.Command {
 	minioThreads := fmt.Sprintf("GOMAXPROCS=%d", max(2, runtime.NumCPU()/5))
 	flags := command.Flags()
 	flags.StringVar(&o.cpstorePath, "cpstore", "bin/cpstore", "the cpstore executable")
-	flags.StringVar(&o.peerDirectory, "peers", ".tools/peers/bin", "directory that holds minio and weed")
+	flags.StringVar(&o.peerDirectory, "peers", ".tools/peers/bin", "directory that holds minio, weed and s5cmd")
 	flags.StringVar(&o.dataDirectory, "dir", os.TempDir(), "parent of each store's data directory; /dev/shm measures tmpfs")
 	flags.StringSliceVar(&o.rowNames, "rows", listRowNames(), "rows to measure")
 	flags.StringSliceVar(&o.storeNames, "stores", storeNames, "stores to measure")

@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 )
 
 // startMinIO starts six servers with one drive each, as one 4+2 erasure set.
@@ -27,7 +26,7 @@ func (c *cluster) startMinIO() error {
 		drives = append(drives, "http://"+endpoints[index]+filepath.Join(root, fmt.Sprint("drive-", index)))
 	}
 	environment := slices.Concat([]string{
-		"MINIO_ROOT_USER=" + peerAccessKey, "MINIO_ROOT_PASSWORD=" + c.peerSecretKey,
+		"MINIO_ROOT_USER=" + c.accessKey, "MINIO_ROOT_PASSWORD=" + c.secretKey,
 		"MINIO_STORAGE_CLASS_STANDARD=EC:2",
 		"MINIO_CI_CD=1",                // Accepts drives that share a file system.
 		"MINIO_API_REQUESTS_MAX=10000", // No request waits for admission.
@@ -39,7 +38,7 @@ func (c *cluster) startMinIO() error {
 			return err
 		}
 	}
-	c.benchArguments = []string{"--s3-endpoints", strings.Join(endpoints, ",")}
+	c.s3Endpoints = endpoints
 	return nil
 }
 

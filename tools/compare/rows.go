@@ -16,7 +16,7 @@ const (
 // row is one benchmark, and the lines of the table that come from it.
 type row struct {
 	name string
-	// getFlags returns the flags of `cpstore bench`.
+	// getFlags returns the flags of `cpstore bench`. It is nil for the rows of fileSets.
 	getFlags func(o *options) string
 	measures []measure
 }
@@ -44,6 +44,12 @@ func measureBandwidth(kind string) measure {
 	return measure{kind + " GiB/s", false, func(r *bench.Result) float64 { return r.Operations[kind].MiBPerSecond / 1024 }}
 }
 
+func measureDuration(kind, label string) measure {
+	return measure{label + " seconds", true, func(r *bench.Result) float64 { return r.Operations[kind].MaxMs / 1000 }}
+}
+
+var fileSets = map[string]fileSet{"small-files": {10_000, 64 << 10}, "large-files": {4, 1 << 30}}
+
 var rows = []row{
 	{"peak", func(o *options) string {
 		return fmt.Sprintf("--workload peak --keys %d", o.keyCount)
@@ -69,6 +75,8 @@ var rows = []row{
 	{"contention-64k", func(*options) string {
 		return "--workload contention --size 64KiB"
 	}, []measure{swapRate, cpuCost}},
+	{"small-files", nil, []measure{measureDuration("put", "upload"), measureDuration("get", "download")}},
+	{"large-files", nil, []measure{measureDuration("put", "upload"), measureDuration("get", "download")}},
 	{sweepRowName, func(o *options) string {
 		return fmt.Sprintf("--workload peak --keys %d %s --duration %s --warmup %s", o.sweepKeyCount, newKeysMix, o.sweepDuration, min(o.warmup, time.Second))
 	}, nil},

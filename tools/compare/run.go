@@ -34,7 +34,7 @@ type record struct {
 	Store   string `json:"store"`
 	Round   int    `json:"round"`
 	Machine string `json:"machine"`
-	Flags   string `json:"flags"`
+	Flags   string `json:"flags,omitempty"`
 	// OfferedRate is 0 for a closed loop.
 	OfferedRate float64 `json:"offered_rate,omitempty"`
 	// Exactly one of Result and Failure is set.
@@ -122,6 +122,13 @@ func (o *options) runRow(ctx context.Context, selected row, saveRecord func(reco
 
 // measureRow returns the closed-loop run, followed for the sweep by its open-loop points.
 func (c *cluster) measureRow(ctx context.Context, selected row) []record {
+	if selected.getFlags == nil {
+		result, err := c.copyFiles(ctx, fileSets[selected.name])
+		if err != nil {
+			return []record{{Failure: err.Error()}}
+		}
+		return []record{{Result: result}}
+	}
 	flags := fmt.Sprintf("--keep --duration %s --warmup %s %s", c.duration, c.warmup, selected.getFlags(c.options))
 	closedLoop := c.runBench(ctx, flags)
 	records := []record{closedLoop}
@@ -141,14 +148,13 @@ func (c *cluster) runBench(ctx context.Context, flags string) record {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go c.guardResources(ctx, cancel)
-	bucket := bench.NewBucketName()
-	if c.storeName == storeSeaweed {
-		if err := c.growSeaweedVolumes(ctx, bucket); err != nil {
-			return record{Flags: flags, Failure: err.Error()}
-		}
+	bucket, err := c.prepareBucket(ctx)
+	if err != nil {
+		return record{Flags: flags, Failure: err.Error()}
 	}
-	command := exec.CommandContext(ctx, c.cpstorePath, slices.Concat([]string{"bench", "--json", "--bucket", bucket}, c.benchArguments, strings.Fields(flags))...)
-	command.Env = append(os.Environ(), "CPSTORE_CONFIG=", "AWS_ACCESS_KEY_ID="+peerAccessKey, "AWS_SECRET_ACCESS_KEY="+c.peerSecretKey)
+	arguments := []string{"bench", "--json", "--bucket", bucket, "--s3-endpoints=" + strings.Join(c.s3Endpoints, ",")}
+	command := exec.CommandContext(ctx, c.cpstorePath, append(arguments, strings.Fields(flags)...)...)
+	command.Env = c.getClientEnvironment()
 	// The group includes the generators of --processes.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }

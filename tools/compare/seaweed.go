@@ -64,7 +64,7 @@ func (c *cluster) startSeaweed(ctx context.Context) error {
 			return err
 		}
 	}
-	c.benchArguments = []string{"--s3-endpoints", strings.Join(endpoints, ",")}
+	c.s3Endpoints = endpoints
 	return nil
 }
 
@@ -76,7 +76,7 @@ func (c *cluster) startSeaweedProcess(role string, portOffset int, flags string)
 		return err
 	}
 	environment := slices.Concat([]string{
-		"AWS_ACCESS_KEY_ID=" + peerAccessKey, "AWS_SECRET_ACCESS_KEY=" + c.peerSecretKey, "AWS_EC2_METADATA_DISABLED=true",
+		"AWS_ACCESS_KEY_ID=" + c.accessKey, "AWS_SECRET_ACCESS_KEY=" + c.secretKey, "AWS_EC2_METADATA_DISABLED=true",
 	}, c.seaweedEnvironment)
 	return c.startPeerProcess(name, environment, slices.Concat([]string{
 		filepath.Join(c.peerDirectory, "weed"), "-logtostderr=true", role, "-ip.bind=127.0.0.1",
