@@ -36,6 +36,7 @@ func (a *application) putObject(ctx context.Context, store *client.Client, bucke
 	defer bar.close()
 	options.Progress = bar.add
 	if path == standardStreamPath {
+		enlargePipe(a.stdin)
 		return store.Put(ctx, bucket, key, a.stdin, options)
 	}
 	if file, err := os.Stat(path); err == nil {
@@ -77,6 +78,7 @@ func (a *application) getObject(ctx context.Context, store *client.Client, bucke
 		return client.ObjectInfo{}, err
 	}
 	defer reader.Close()
+	enlargePipe(a.stdout)
 	_, length := reader.Range()
 	bar.set(0, length)
 	_, err = reader.WriteTo(io.MultiWriter(a.stdout, bar))
