@@ -45,6 +45,15 @@ type DataFile interface {
 	GetSize() (int64, error)
 }
 
+// CachedFile is a DataFile whose pages the kernel can pass to a socket without a copy.
+type CachedFile interface {
+	DataFile
+	// Prefetch returns once a range is in the page cache, or with the error that reading it would give.
+	Prefetch(offset, length int64) error
+	// GetDescriptor returns the file descriptor, which is valid until Close.
+	GetDescriptor() int
+}
+
 // IsFull reports whether err means that the file system or a quota has no space left.
 func IsFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,6 +59,35 @@ func (f *osFile) ReadCachedAt(data []byte, offset int64) bool {
 	count, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, uintptr(f.descriptor), uintptr(unsafe.Pointer(&vector)), 1,
 		uintptr(offset), uintptr(offset>>32), f.cachedReadFlags)
 	return errno == 0 && int(count) == len(data)
+}
+
+func (f *osFile) GetDescriptor() int { return f.descriptor }
+
+// openNullDevice returns a descriptor that stays open for the life of the process.
+var openNullDevice = sync.OnceValues(func() (int, error) { return unix.Open(os.DevNull, unix.O_WRONLY|unix.O_CLOEXEC, 0) })
+
+func (f *osFile) Prefetch(offset, length int64) error {
+	end := offset + length
+	var status unix.Cachestat_t
+	if unix.Cachestat(uint(f.descriptor), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &status, 0) == nil && int64(status.Cache)*int64(os.Getpagesize()) >= length {
+		return nil
+	}
+	nullDescriptor, err := openNullDevice()
+	if err != nil {
+		return err
+	}
+	// The advice starts one large read. Sending to the null device waits for it and copies nothing.
+	_ = unix.Fadvise(f.descriptor, offset, length, unix.FADV_WILLNEED)
+	for offset < end && err == nil {
+		err = f.retry("sendfile", func() error {
+			count, err := unix.Sendfile(nullDescriptor, f.descriptor, &offset, int(end-offset))
+			if err == nil && count == 0 {
+				return io.ErrUnexpectedEOF
+			}
+			return err
+		})
+	}
+	return err
 }
 
 func (f *osFile) WriteVectorAt(buffers [][]byte, offset int64) error {

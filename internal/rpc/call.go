@@ -147,6 +147,7 @@ func (c *Call) answer(kind frameKind, message Message, payload *buffer.Buffer) {
 	}
 	if c.isOneWay {
 		payload.Release()
+		c.reply.release()
 		c.finish()
 		return
 	}

@@ -83,6 +83,8 @@ type frame struct {
 	pieces       [][]byte
 	pieceStorage [3][]byte
 	ownedPayload *buffer.Buffer
+	// file, if set, is a reply's payload. It follows pieces.
+	file *FileRange
 	// costBytes is the memory charged to the sender's queue.
 	costBytes int
 	isStarted bool
@@ -98,10 +100,12 @@ func (f *frame) encode(p prefix, message Message, payload [][]byte, mustCopy boo
 	for _, piece := range payload {
 		p.payloadBytes += len(piece)
 	}
+	mustCopy = mustCopy || p.payloadBytes <= copiedPayloadBytes && f.file == nil
+	fileBytes := f.getFileBytes()
+	p.payloadBytes += fileBytes
 	if err := p.validate(); err != nil {
 		return err
 	}
-	mustCopy = mustCopy || p.payloadBytes <= copiedPayloadBytes
 	offset := prefixBytes + p.messageBytes
 	headBytes := offset
 	if mustCopy {
@@ -115,7 +119,7 @@ func (f *frame) encode(p prefix, message Message, payload [][]byte, mustCopy boo
 			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "encode %s message: %v", p.method, err)
 		}
 	}
-	f.costBytes = headBytes + frameOverheadBytes
+	f.costBytes = headBytes + frameOverheadBytes + fileBytes
 	f.pieces = append(f.pieceStorage[:0], f.head.Bytes)
 	for _, piece := range payload {
 		if mustCopy {
@@ -137,6 +141,13 @@ func newControlFrame(kind frameKind, message Message) *frame {
 }
 
 func (f *frame) setCallID(callID uint64) { binary.BigEndian.PutUint64(f.head.Bytes[12:], callID) }
+
+func (f *frame) getFileBytes() int {
+	if f.file == nil {
+		return 0
+	}
+	return int(f.file.Length)
+}
 
 func (f *frame) getRemainingBytes() int {
 	byteCount := 0
@@ -160,6 +171,10 @@ func (f *frame) copyRemainder() {
 func (f *frame) release() {
 	f.head.Release()
 	f.ownedPayload.Release()
+	if f.file != nil {
+		f.file.Release()
+		f.file = nil
+	}
 	f.head, f.ownedPayload, f.pieces, f.pieceStorage = nil, nil, nil, [3][]byte{}
 }
 

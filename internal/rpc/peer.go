@@ -3,6 +3,7 @@ package rpc
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,10 @@ import (
 const (
 	minReconnectDelay = 20 * time.Millisecond
 	maxReconnectDelay = time.Second
+	// One goroutine at each end copies a connection's bytes, which limits it to a few GiB/s.
+	// So another bulk connection opens when each has busyCallCount open calls.
+	maxBulkConnections = 4
+	busyCallCount      = 4
 )
 
 var errPoolClosed = errors.New("the connection pool is closed")
@@ -22,8 +27,8 @@ var errPoolClosed = errors.New("the connection pool is closed")
 type peer struct {
 	pool    *Pool
 	address string
-	// connections holds the regular and the bulk connection, each nil or possibly still connecting.
-	connections [2]atomic.Pointer[clientConnection]
+	// connections holds the regular connection and then the bulk ones, each nil or possibly still connecting.
+	connections [1 + maxBulkConnections]atomic.Pointer[clientConnection]
 	// isDown means that the last dial failed or the last connection timed out.
 	isDown atomic.Bool
 
@@ -35,8 +40,14 @@ type peer struct {
 
 // submit queues a call's frame, or a one-way frame if pending is nil. After an error the caller still owns f.
 func (p *peer) submit(f *frame, pending *Pending, isBulk bool) error {
+	slotIndex := 0
+	if isBulk && pending == nil {
+		slotIndex = 1 // One-way frames stay in order.
+	} else if isBulk {
+		slotIndex = p.selectBulkSlot()
+	}
 	for {
-		c, err := p.getConnection(isBulk)
+		c, err := p.getConnection(slotIndex)
 		if err != nil {
 			return newDialError(p.address, err)
 		}
@@ -64,11 +75,25 @@ func newTransportError(address string, method protocol.Method, mayHaveArrived bo
 	return fmt.Errorf("%w: %w", protocol.Errorf(protocol.Code_UNAVAILABLE, "%s was not sent to %s", method, address), cause)
 }
 
-func (p *peer) getConnection(isBulk bool) (*clientConnection, error) {
-	slot := &p.connections[0]
-	if isBulk {
-		slot = &p.connections[1]
+// selectBulkSlot returns the bulk connection with the fewest open calls or, if all are busy, an empty slot.
+func (p *peer) selectBulkSlot() int {
+	bestIndex, minCallCount := 0, math.MaxInt
+	for index := 1; index <= maxBulkConnections; index++ {
+		callCount := busyCallCount - 1
+		if c := p.connections[index].Load(); c != nil {
+			c.mu.Lock()
+			callCount = len(c.calls)
+			c.mu.Unlock()
+		}
+		if callCount < minCallCount {
+			bestIndex, minCallCount = index, callCount
+		}
 	}
+	return bestIndex
+}
+
+func (p *peer) getConnection(slotIndex int) (*clientConnection, error) {
+	slot := &p.connections[slotIndex]
 	if c := slot.Load(); c != nil {
 		return c, nil
 	}
@@ -108,7 +133,7 @@ func (p *peer) recordFailure(err error) {
 func (p *peer) isResponsive() bool {
 	if p.isDown.Load() {
 		// Callers avoid this peer, so nothing else would notice its return.
-		c, _ := p.getConnection(false)
+		c, _ := p.getConnection(0)
 		if c != nil {
 			c.probe()
 		}

@@ -34,7 +34,7 @@ type Request struct {
 	IsBackground bool
 }
 
-// Pool holds up to two connections to each server, dialed on first use and redialed with jittered backoff.
+// Pool holds one regular and a few bulk connections to each server, dialed on first use and redialed with jittered backoff.
 //
 // A call that fails in transit returns UNAVAILABLE if the server certainly did not receive it, and OUTCOME_UNKNOWN
 // otherwise. A handshake refused for the credential, cluster ID, wire version or TLS setup returns UNAUTHENTICATED.

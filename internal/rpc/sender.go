@@ -154,8 +154,11 @@ func (s *sender) stopIfIdle() bool {
 	return !s.isFlushing
 }
 
+// isDirect reports whether frames go to the kernel as they are.
+func (s *sender) isDirect() bool { return s.socket.rawConn != nil && s.stream == io.Writer(s.socket) }
+
 func (s *sender) writeBatch(mayBlock bool) error {
-	if s.socket.rawConn != nil && s.stream == io.Writer(s.socket) {
+	if s.isDirect() {
 		isBlocked, err := s.writeDirect()
 		if isBlocked && mayBlock && err == nil {
 			return s.socket.waitUntilWritable()
@@ -201,6 +204,9 @@ func (s *sender) visitBatchLocked(maxBytes int, visit func(piece []byte) (hasRoo
 				return byteCount
 			}
 		}
+		if f.file != nil {
+			break
+		}
 	}
 	return byteCount
 }
@@ -226,7 +232,12 @@ func (s *sender) writeDirect() (isBlocked bool, err error) {
 		writeCount, err = s.socket.writeVectorsNow()
 	}
 	s.advanceLocked(writeCount)
-	return writeCount < byteCount, err
+	if f := s.active; err == nil && f != nil && f.file != nil && len(f.pieces) == 0 {
+		err = s.socket.sendFileNow(f.file)
+		isBlocked = f.file.Length > 0
+		s.advanceLocked(0)
+	}
+	return isBlocked || writeCount < byteCount, err
 }
 
 // stageBatch passes the next batch to stream in full-size TLS records.
@@ -277,7 +288,7 @@ func (s *sender) advanceLocked(byteCount int) {
 				f.pieces = f.pieces[1:]
 			}
 		}
-		if len(f.pieces) > 0 {
+		if len(f.pieces) > 0 || f.getFileBytes() > 0 {
 			break
 		}
 		costBytes += f.costBytes

@@ -48,6 +48,46 @@ func (s *Store) Read(id protocol.FragmentID, blocks BlockRange) (table []byte, d
 	return found.table, data, err
 }
 
+// CachedBlocks is a range of an open segment that is in the page cache.
+type CachedBlocks struct {
+	Descriptor     int
+	Offset, Length int64
+	// Release must be called once, when Descriptor is no longer used.
+	Release func()
+}
+
+// Prefetch is Read without the copy. blocks is nil if the file system has no page
+// cache or the read would fail; the caller then uses Read. The range turns to zeros if the
+// fragment is deleted or moved meanwhile, so its receiver must verify it against table.
+func (s *Store) Prefetch(id protocol.FragmentID, selected BlockRange) (table []byte, blocks *CachedBlocks) {
+	removalCount := s.index.removalCount.Load()
+	found, err := s.findFragment(id, true)
+	offset, size := selected.locate(found.location)
+	if err != nil || size <= 0 {
+		return nil, nil
+	}
+	file, err := s.files.acquire(found.segmentID)
+	if err != nil {
+		return nil, nil
+	}
+	cached, hasCache := file.DataFile.(filesystem.CachedFile)
+	if !hasCache || cached.Prefetch(offset, size) != nil || s.hasMoved(id, found, removalCount) {
+		file.release()
+		return nil, nil
+	}
+	return found.table, &CachedBlocks{Descriptor: cached.GetDescriptor(), Offset: offset, Length: size, Release: file.release}
+}
+
+// hasMoved reports whether found, which was looked up at removalCount, may have been punched since.
+// Locations are not reused, so a copy that is still current is intact.
+func (s *Store) hasMoved(id protocol.FragmentID, found entry, removalCount uint64) bool {
+	if removalCount == s.index.removalCount.Load() {
+		return false
+	}
+	current, err := s.index.get(id)
+	return err != nil || current.location != found.location
+}
+
 func (s *Store) readBlocks(id protocol.FragmentID, blocks BlockRange, shouldCache bool) (entry, *buffer.Buffer, error) {
 	for {
 		removalCount := s.index.removalCount.Load()
@@ -61,12 +101,9 @@ func (s *Store) readBlocks(id protocol.FragmentID, blocks BlockRange, shouldCach
 				id, found.size, blocks.Count, blocks.First)
 		}
 		data, err := s.readExtent(found.segmentID, offset, size)
-		if removalCount != s.index.removalCount.Load() {
-			// Locations are not reused, so a copy that is still current was not punched during the read.
-			if current, err := s.index.get(id); err != nil || current.location != found.location {
-				data.Release()
-				continue
-			}
+		if s.hasMoved(id, found, removalCount) {
+			data.Release()
+			continue
 		}
 		if isOutOfDescriptors(err) {
 			return entry{}, nil, s.classifyWriteError(err)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/curlew-genomics/cpstore/internal/checksum"
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
@@ -522,4 +524,34 @@ func TestIdleStorePerformsNoIO(t *testing.T) {
 		time.Sleep(24 * time.Hour)
 		memory.SetFaultHook(nil)
 	})
+}
+
+func TestPrefetchLocatesBlocksInTheSegmentFile(t *testing.T) {
+	options := newOptions(filesystem.NewOS())
+	options.Directory = t.TempDir()
+	store, err := Open(options)
+	require.NoError(t, err)
+	defer store.Close()
+	fragment := newFragment(1, 3*checksum.BlockSize+5)
+	writeEach(t, store, fragment)
+
+	// The second pass reads from the device.
+	for range 2 {
+		table, blocks := store.Prefetch(fragment.ID, BlockRange{First: 1, Count: 9})
+		require.NotNil(t, blocks)
+		require.Equal(t, fragment.ChecksumTable, table)
+		data := make([]byte, blocks.Length)
+		_, err = unix.Pread(blocks.Descriptor, data, blocks.Offset)
+		require.NoError(t, err)
+		require.Equal(t, fragment.Data[checksum.BlockSize:], data)
+		require.NoError(t, unix.Fadvise(blocks.Descriptor, 0, 0, unix.FADV_DONTNEED))
+		blocks.Release()
+	}
+
+	path, _, dataOffset := findPage(t, store, fragment)
+	require.NoError(t, os.Truncate(path, dataOffset+int64(len(fragment.Data))-1))
+	_, blocks := store.Prefetch(fragment.ID, allBlocks)
+	require.Nil(t, blocks, "the file is truncated")
+	_, blocks = store.Prefetch(newID(2), allBlocks)
+	require.Nil(t, blocks, "the fragment is absent")
 }

@@ -71,6 +71,13 @@ func (s *Server) readFragment(call *rpc.Call, request *protocol.ReadFragmentRequ
 	}
 	go func() {
 		err := d.reads.run(call.Context(), func() error {
+			// The client verifies every block, so a large read need not pass through this process.
+			if blocks.Count > maxInlineBlockCount && call.CanSendFile() {
+				if table, cached := store.Prefetch(id, blocks); cached != nil {
+					call.ReplyFile(&protocol.ReadFragmentResponse{ChecksumTable: table}, (*rpc.FileRange)(cached))
+					return nil
+				}
+			}
 			table, data, err := store.Read(id, blocks)
 			if err == nil {
 				call.ReplyPayload(&protocol.ReadFragmentResponse{ChecksumTable: table}, data)

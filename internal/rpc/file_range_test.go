@@ -1,0 +1,92 @@
+package rpc
+
+import (
+	"bytes"
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/simnet"
+)
+
+// serveFile makes methodCustom reply with known_epoch bytes of a file from offset 1. unreleased counts the open ranges.
+func (f *fixture) serveFile(t *testing.T, content []byte) (unreleased *sync.WaitGroup) {
+	path := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = file.Close() })
+	unreleased = new(sync.WaitGroup)
+	descriptor := int(file.Fd())
+	HandleAsync(f.server, methodCustom, AccessKey, func(call *Call, request *testMessage) {
+		unreleased.Add(1)
+		call.ReplyFile(request, &FileRange{Descriptor: descriptor, Offset: 1, Length: int64(request.KnownEpoch), Release: unreleased.Done})
+	})
+	return unreleased
+}
+
+func TestFileRepliesInterleaveWithOthers(t *testing.T) {
+	f, content := startLoopback(t, false), make([]byte, MaxPayloadBytes+1)
+	rand.Read(content)
+	unreleased, pool := f.serveFile(t, content), f.newPool(t)
+	var callers sync.WaitGroup
+	for _, size := range []int{1, copiedPayloadBytes, 1 << 20, 1<<20 + 1, MaxPayloadBytes, MaxPayloadBytes - 1} {
+		callers.Go(func() {
+			for range 8 {
+				response := new(testMessage)
+				payload, err := pool.Call(t.Context(), f.address, Request{Method: methodCustom, Message: &testMessage{KnownEpoch: uint64(size)}, Response: response})
+				assert.NoError(t, err)
+				assert.EqualValues(t, size, response.KnownEpoch)
+				assert.True(t, bytes.Equal(content[1:][:size], payload.GetBytes()), "payload of %d bytes differs", size)
+				assert.NoError(t, f.callEcho(pool))
+			}
+		})
+	}
+	callers.Wait()
+	f.server.Close()
+	unreleased.Wait()
+}
+
+func TestInvalidFileReplyFailsAndIsReleased(t *testing.T) {
+	f := startLoopback(t, false)
+	unreleased, pool := f.serveFile(t, make([]byte, 1000)), f.newPool(t)
+	_, err := pool.Call(t.Context(), f.address, Request{Method: methodCustom, Message: &testMessage{KnownEpoch: MaxPayloadBytes + 1}})
+	requireCode(t, protocol.Code_INTERNAL, err)
+	_, err = pool.Call(t.Context(), f.address, Request{Method: methodCustom, Message: &testMessage{KnownEpoch: 2000}})
+	requireCode(t, protocol.Code_OUTCOME_UNKNOWN, err)
+	f.server.Close()
+	unreleased.Wait()
+}
+
+func TestOnlyPlainTCPCanSendFiles(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, isTLS bool) {
+		f := startLoopback(t, isTLS)
+		calls := f.holdCalls(methodCustom, AccessKey)
+		f.startCall(f.newPool(t), Request{Method: methodCustom})
+		call := <-calls
+		require.Equal(t, !isTLS, call.CanSendFile())
+		call.Reply(nil)
+	})
+}
+
+func TestBulkConnectionsOpenOnlyWhenAllAreBusy(t *testing.T) {
+	runSimulated(t, ServerOptions{}, func(t *testing.T, f *fixture, _ *simnet.Network) {
+		calls, pool := f.holdCalls(methodCustom, AccessKey), f.newPool(t)
+		connections := map[*serverConnection]bool{}
+		for callIndex := range 2 * busyCallCount * maxBulkConnections {
+			f.startCall(pool, Request{Method: methodCustom, IsBulk: true})
+			synctest.Wait()
+			call := <-calls
+			defer call.Reply(nil)
+			connections[call.connection] = true
+			require.Len(t, connections, min(1+callIndex/busyCallCount, maxBulkConnections))
+		}
+	})
+}
