@@ -154,7 +154,7 @@ func (r *readTracker) sendRound(round *round) {
 	}
 	for nodeID, request := range requests {
 		if len(request.batch) > 0 {
-			h.options.Transport.Send(nodeID, h.finishBatch(request.batch, kindConfirmRequest, 0))
+			h.options.Transport.Send(nodeID, h.finishBatch(request.batch, nodeID, kindConfirmRequest, 0))
 			request.batch = request.batch[:0]
 		}
 	}
@@ -176,7 +176,7 @@ func (h *Host) answerConfirmRequest(header batchHeader, body []byte) error {
 	if decoder.Err != nil {
 		return newBatchError("confirmation request: %v", decoder.Err)
 	}
-	h.options.Transport.Send(header.nodeID, h.finishBatch(response, kindConfirmResponse, 0))
+	h.options.Transport.Send(header.nodeID, h.finishBatch(response, header.nodeID, kindConfirmResponse, 0))
 	return nil
 }
 

@@ -74,6 +74,10 @@ func (h *Host) Receive(batch []byte) error {
 		return err
 	}
 	defer h.tasks.Done()
+	// An address may have passed to another server. Votes and commit indexes are valid for their addressee only.
+	if header.toNodeID != nodeID {
+		return newBatchError("it is addressed to node %d, but this is node %d", header.toNodeID, nodeID)
+	}
 	h.peers.recordBatch(header, h.tickCount.Load())
 	switch header.kind {
 	case kindMessages:
@@ -204,6 +208,6 @@ func (l *eventLoop) sendBatch(p *peer) {
 	if p.sharesGroup {
 		flags |= flagSharesGroup
 	}
-	l.host.options.Transport.Send(p.nodeID, l.host.finishBatch(p.batch, kindMessages, flags))
+	l.host.options.Transport.Send(p.nodeID, l.host.finishBatch(p.batch, p.nodeID, kindMessages, flags))
 	p.batch = startBatch(p.batch)
 }

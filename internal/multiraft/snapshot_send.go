@@ -84,7 +84,7 @@ func (h *Host) sendSnapshot(g *group, term, replicaID uint64) (err error) {
 		if !iterator.Valid() {
 			flags = flagLastChunk
 		}
-		if err := h.sendChunk(getNodeID(replicaID), h.finishBatch(chunk, kindSnapshotChunk, flags)); err != nil {
+		if err := h.sendChunk(getNodeID(replicaID), h.finishBatch(chunk, getNodeID(replicaID), kindSnapshotChunk, flags)); err != nil {
 			return err
 		}
 	}

@@ -13,7 +13,7 @@ import (
 
 const (
 	wireVersion      = 1
-	batchHeaderBytes = 35
+	batchHeaderBytes = 39
 )
 
 // Kinds of batch.
@@ -36,7 +36,7 @@ const (
 
 type batchHeader struct {
 	kind, flags                     byte
-	nodeID                          uint32
+	nodeID, toNodeID                uint32
 	storeID, incarnation, syncCount uint64
 }
 
@@ -45,12 +45,13 @@ func startBatch(buffer []byte) []byte { return append(buffer[:0], make([]byte, b
 
 // finishBatch writes the header. It reads the sync count last, so the count
 // covers the fsync behind every acknowledgement and vote in the batch.
-func (h *Host) finishBatch(batch []byte, kind, flags byte) []byte {
+func (h *Host) finishBatch(batch []byte, toNodeID uint32, kind, flags byte) []byte {
 	batch[0], batch[5], batch[6] = wireVersion, kind, flags
 	binary.LittleEndian.PutUint32(batch[7:], h.nodeID.Load())
 	binary.LittleEndian.PutUint64(batch[11:], h.storeID)
 	binary.LittleEndian.PutUint64(batch[19:], h.incarnation)
 	binary.LittleEndian.PutUint64(batch[27:], h.syncCount.Load())
+	binary.LittleEndian.PutUint32(batch[35:], toNodeID)
 	binary.LittleEndian.PutUint32(batch[1:], codec.ComputeChecksum(0, batch[5:]))
 	return batch
 }
@@ -70,7 +71,7 @@ func parseBatch(batch []byte) (header batchHeader, body []byte, err error) {
 	}
 	return batchHeader{
 		kind: batch[5], flags: batch[6], nodeID: binary.LittleEndian.Uint32(batch[7:]), storeID: binary.LittleEndian.Uint64(batch[11:]),
-		incarnation: binary.LittleEndian.Uint64(batch[19:]), syncCount: binary.LittleEndian.Uint64(batch[27:]),
+		incarnation: binary.LittleEndian.Uint64(batch[19:]), syncCount: binary.LittleEndian.Uint64(batch[27:]), toNodeID: binary.LittleEndian.Uint32(batch[35:]),
 	}, batch[batchHeaderBytes:], nil
 }
 

@@ -31,7 +31,7 @@ func TestMessageRoundTrip(t *testing.T) {
 }
 
 func TestDamagedBatchIsRefused(t *testing.T) {
-	batch := new(Host).finishBatch(appendMessage(startBatch(nil), 1, makeAppend(), 8), kindMessages, 0)
+	batch := new(Host).finishBatch(appendMessage(startBatch(nil), 1, makeAppend(), 8), 2, kindMessages, 0)
 	for i := range batch {
 		_, _, err := parseBatch(batch[:i])
 		require.Error(t, err)
@@ -71,7 +71,7 @@ func FuzzSnapshotChunk(f *testing.F) {
 		require.NoError(t, host.JoinGroup(1, replicaID))
 		host.Start(1)
 		chunk := append(codec.AppendUints(startBatch(nil), 1, replicaID, 1, 0), rows...)
-		err = host.ReceiveSnapshotChunk(host.finishBatch(chunk, kindSnapshotChunk, flagLastChunk))
+		err = host.ReceiveSnapshotChunk(host.finishBatch(chunk, 1, kindSnapshotChunk, flagLastChunk))
 		status, _ := host.GetStatus(1)
 		require.Equal(t, err == nil, status.IsInitialized)
 		require.NoError(t, host.Err())
