@@ -32,7 +32,7 @@ type options struct {
 	sweepFractions                                             []float64
 	basePort, gatewayCount, seaweedGatewayCount                int
 	minioEnvironment, seaweedEnvironment                       []string
-	syncsSeaweed                                               bool
+	syncsSeaweed, usesNamespace                                bool
 }
 
 func main() {
@@ -54,6 +54,13 @@ func newCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := o.complete(); err != nil {
 				return err
+			}
+			if os.Getenv(namespaceVariable) != "" {
+				if err := configureNamespace(); err != nil {
+					return err
+				}
+			} else if o.usesNamespace {
+				return repeatInNamespace(command.Context())
 			}
 			if err := o.runRounds(command.Context()); err != nil {
 				return err
@@ -89,6 +96,7 @@ func newCommand() *cobra.Command {
 	flags.DurationVar(&o.sweepDuration, "sweep-duration", 4*time.Second, "length of each point of the sweep")
 	flags.IntVar(&o.sweepKeyCount, "sweep-keys", 2000, "keys of each point of the sweep")
 	flags.Float64SliceVar(&o.sweepFractions, "sweep-fractions", []float64{0.2, 0.5, 0.75, 0.9, 1}, "offered rates, as fractions of the store's closed-loop rate")
+	flags.BoolVar(&o.usesNamespace, "namespace", true, "run in a new network namespace, with Reno for every store")
 	flags.IntVar(&o.basePort, "base-port", 7600, "first of 400 loopback ports")
 	flags.IntVar(&o.gatewayCount, "gateways", 4, "S3 gateway processes of cpstore")
 	flags.IntVar(&o.seaweedGatewayCount, "seaweedfs-gateways", 4, "S3 gateway processes of SeaweedFS")
