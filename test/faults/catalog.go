@@ -1,10 +1,12 @@
 package faults
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/test/faults/diskfault"
 	"github.com/curlew-genomics/cpstore/test/faults/netfault"
@@ -31,6 +33,7 @@ var plansByKind = map[string]func(*fault){
 	"old-disk":            func(f *fault) { f.planDiskSwap(f.pickDiskRole(), true) },
 	"empty-disk-failover": func(f *fault) { f.planSwapDuringFailover(false) },
 	"old-disk-failover":   func(f *fault) { f.planSwapDuringFailover(true) },
+	"drain-disk":          (*fault).planDrain,
 	"flipped-bits":        (*fault).planFlippedBits,
 	"misplaced-writes":    func(f *fault) { f.planBadWrites(func(r *rules) { r.Disk.MisplacedWriteProbability = 0.1 }) },
 	"torn-writes":         func(f *fault) { f.planBadWrites(func(r *rules) { r.Disk.TornWriteProbability = 0.1 }) },
@@ -172,11 +175,11 @@ func (f *fault) planDuplicates() {
 	}
 }
 
-// planClockJump leaves a client's clock within the hour in which the cluster accepts and resolves its write IDs.
+// planClockJump leaves a client's clock within the range in which the cluster accepts and resolves its write IDs.
 func (f *fault) planClockJump() {
 	targets, maxOffset := f.pickTargets(allRoles...), 10*365*24*time.Hour
 	if targets[0].Role == roleClient {
-		maxOffset = 25 * time.Minute
+		maxOffset = min(25*time.Minute, f.cluster.settings.WriteIDRetention.Duration/8)
 	}
 	offset := drawLogUniform(f.random, time.Second, maxOffset) * pickElement[time.Duration](f.random, -1, 1)
 	f.inject = func() error { return f.addRules(targets, func(r *rules) { r.ClockOffset = offset }) }
@@ -227,6 +230,32 @@ func (f *fault) planSwapDuringFailover(isRollback bool) {
 			_ = restarted.runExclusively(restarted.machine.start) // A failed start is repeated after the round.
 		}
 		return err
+	}
+}
+
+// planDrain is an operator's action. The disk is replaced once the cluster has removed it.
+func (f *fault) planDrain() {
+	settings := f.cluster.settings
+	if len(f.listHosts(config.RoleStorage))-int(settings.ParityFragments) < int(settings.DataFragments+settings.ParityFragments) {
+		return
+	}
+	target := f.pickDamageTarget(config.RoleStorage, false)
+	if target == nil {
+		return
+	}
+	f.inject = func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), f.duration)
+		defer cancel()
+		view, err := f.router.Refresh(ctx)
+		if err != nil {
+			return nil //nolint:nilerr // Another fault may keep the control group from answering.
+		}
+		for _, disk := range view.Disks() {
+			if view.Node(disk.NodeId).GetName() == target.Name {
+				_ = admin.DrainDisk(ctx, f.router, disk.Id) // As above, or the disk has been removed.
+			}
+		}
+		return nil
 	}
 }
 

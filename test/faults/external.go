@@ -77,7 +77,7 @@ func (r *run) watchProgress(ctx context.Context, maxStall time.Duration) {
 	ticker, start := time.NewTicker(tickInterval), time.Now()
 	defer ticker.Stop()
 	r.faultCounts = map[string]int{}
-	for tickCount := 1; ctx.Err() == nil && !r.hasViolation(); tickCount++ {
+	for tickCount := 1; ctx.Err() == nil && !r.workload.HasViolation(); tickCount++ {
 		<-ticker.C
 		stall := min(time.Since(r.workload.GetLastCommitTime()), time.Since(start))
 		if r.maxRecoveryTime = max(r.maxRecoveryTime, stall); stall > maxStall {

@@ -20,6 +20,7 @@ import (
 var (
 	firstSeed       = flag.Uint64("first-seed", 0, "first seed of the simulated runs")
 	seedCount       = flag.Uint64("seed-count", 3, "number of simulated runs")
+	faultDuration   = flag.Duration("duration", 11*time.Minute, "simulated time under faults")
 	faultKinds      = flag.String("faults", "", "comma-separated kinds of fault; all by default")
 	outputDirectory = flag.String("output-dir", "", "directory for each simulated run's report, and the histories that have a violation")
 )
@@ -65,7 +66,7 @@ func TestSimulatedCluster(t *testing.T) {
 
 func runSimulation(t *testing.T, seed uint64) {
 	options := newOptions(t, seed)
-	options.Duration, options.WorkerCount, options.ThinkTime = 11*time.Minute, 8, 4*time.Second
+	options.Duration, options.WorkerCount, options.ThinkTime = *faultDuration, 8, 4*time.Second
 	if *outputDirectory != "" {
 		options.Directory = filepath.Join(*outputDirectory, fmt.Sprintf("simulated-%d", seed))
 		require.NoError(t, os.MkdirAll(options.Directory, 0o700))

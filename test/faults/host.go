@@ -29,8 +29,9 @@ type host struct {
 	impairmentCount int
 	impairmentEnd   time.Time
 	// damageTime is when the host last lost or corrupted durable data, or zero once that has been healed.
-	damageTime  time.Time
-	isCorrupted bool
+	damageTime      time.Time
+	isCorrupted     bool
+	replacementTime time.Time
 	// hasDiskErrors excuses an exit until the end of the round.
 	hasDiskErrors bool
 }

@@ -146,7 +146,7 @@ func (n *nemesis) finishRun() {
 	n.workload.Stop()
 	waitForOrphans := n.watchOrphans()
 	n.superviseServers()
-	// The objects must be readable before any repair that the harness prompts or waits for.
+	// The objects must be readable without waiting for repair.
 	objectCount := n.workload.VerifyObjects()
 	n.waitUntilHealthy(n.operateCluster)
 	n.waitUntil(history.Durability, timerSlack, func(ctx context.Context) error {

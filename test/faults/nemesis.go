@@ -54,7 +54,7 @@ func (n *nemesis) mayBeUnreadable(start time.Time) bool {
 func (n *nemesis) injectFaults(ctx context.Context, duration time.Duration) {
 	const minRoundCount = 10
 	deadline := time.Now().Add(duration)
-	for roundCount := 0; (time.Now().Before(deadline) || roundCount < minRoundCount) && ctx.Err() == nil && !n.hasViolation(); roundCount++ {
+	for roundCount := 0; (time.Now().Before(deadline) || roundCount < minRoundCount) && ctx.Err() == nil && !n.workload.HasViolation(); roundCount++ {
 		// One round in eight outlasts the read lease and the stage timeout, and half of those the repair delay.
 		n.runRound(n.random.IntN(8) == 0 && time.Now().Before(deadline))
 		n.recoverCluster()
@@ -187,18 +187,23 @@ func (n *nemesis) healDamage() {
 	}
 }
 
-// operateCluster does what the docs leave to an operator: it restarts servers, and replaces a corrupted disk that is offline.
+// operateCluster does what the docs leave to an operator: it restarts servers, and replaces the removed disks and the corrupted offline ones.
 func (n *nemesis) operateCluster(status *admin.Status) {
 	n.superviseServers()
 	if status == nil {
 		return
 	}
 	for _, reported := range status.Nodes {
-		index := slices.IndexFunc(n.hosts, func(listed *host) bool { return listed.Name == reported.Name })
-		if n.hosts[index].isCorrupted && !reported.IsDown && !slices.ContainsFunc(reported.Disks, func(disk admin.DiskStatus) bool { return !disk.IsOffline }) &&
-			reported.Role == config.RoleStorage && time.Since(n.hosts[index].damageTime) > offlineDiskTimeout {
+		server := n.hosts[slices.IndexFunc(n.hosts, func(listed *host) bool { return listed.Name == reported.Name })]
+		hasOnlineDisk := slices.ContainsFunc(reported.Disks, func(disk admin.DiskStatus) bool { return !disk.IsOffline })
+		switch {
+		case server.Role != config.RoleStorage || reported.IsDown || hasOnlineDisk:
+		case len(reported.Disks) == 0 && time.Since(server.replacementTime) > offlineDiskTimeout:
+			n.faultCounts["(disk replaced after its removal)"]++
+			n.replaceDisk(server)
+		case server.isCorrupted && time.Since(server.damageTime) > offlineDiskTimeout:
 			n.faultCounts["(disk replaced while offline)"]++
-			n.replaceDisk(n.hosts[index])
+			n.replaceDisk(server)
 		}
 	}
 }
@@ -208,5 +213,5 @@ func (n *nemesis) replaceDisk(server *host) {
 	if err := server.runExclusively(server.stopServer, server.machine.emptyDisk, server.machine.start); err != nil {
 		n.workload.AddViolation(history.Contract, "replace the disk of %s: %v", server.Name, err)
 	}
-	server.updateState(func() { server.damageTime, server.isCorrupted = time.Now(), false })
+	server.updateState(func() { server.damageTime, server.replacementTime, server.isCorrupted = time.Now(), time.Now(), false })
 }

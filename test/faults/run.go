@@ -51,18 +51,9 @@ type run struct {
 	maxRecoveryTime, reclamationTime time.Duration
 }
 
-func (r *run) hasViolation() bool {
-	select {
-	case <-r.workload.Violated():
-		return true
-	default:
-		return false
-	}
-}
-
 // waitUntil calls check at growing intervals until it returns nil, or another promise is broken. A timeout breaks promise.
 func (r *run) waitUntil(promise history.Promise, timeout time.Duration, check func(context.Context) error) bool {
-	for start := time.Now(); !r.hasViolation(); {
+	for start := time.Now(); !r.workload.HasViolation(); {
 		ctx, cancel := context.WithTimeout(context.Background(), timeout/4)
 		err := check(ctx)
 		cancel()
@@ -137,7 +128,7 @@ func (r *run) requireCoverage(hasGateways bool) {
 	}
 	counts := r.workload.GetReport().Counts
 	for _, name := range names {
-		if counts[name] == 0 && !r.hasViolation() {
+		if counts[name] == 0 && !r.workload.HasViolation() {
 			r.workload.AddViolation(history.Progress, "no call had the result %q", name)
 		}
 	}

@@ -79,6 +79,7 @@ const (
 	Durability      Promise = "durability"
 	Integrity       Promise = "integrity"
 	Linearizability Promise = "linearizability"
+	Monotonicity    Promise = "monotonicity"
 	OneWinner       Promise = "one-winner"
 	ExactlyOnce     Promise = "exactly-once"
 	Refusal         Promise = "refusal"

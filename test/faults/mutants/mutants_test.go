@@ -33,33 +33,34 @@ type substitution struct{ path, original, replacement string }
 type mutant struct {
 	name string
 	// faultKinds limits the faults to those against which the mechanism protects.
-	faultKinds       string
-	expectedPromises []history.Promise
-	substitutions    []substitution
+	faultKinds        string
+	simulatedDuration string
+	expectedPromises  []history.Promise
+	substitutions     []substitution
 }
 
 var mutants = []mutant{
-	{"abort-fence", "kill-client", []history.Promise{history.Durability}, []substitution{
+	{"abort-fence", "duplicate", "11m", []history.Promise{history.Durability}, []substitution{
 		{"internal/shard/attempt.go", "if !t.isAttemptPending(attemptID) {", "if false {"},
 	}},
-	{"read-lease", "kill-client", []history.Promise{history.Retention}, []substitution{
+	{"read-lease", "duplicate", "11m", []history.Promise{history.Retention}, []substitution{
 		{"internal/shard/garbage.go", "computeGarbageDelayMs() uint64 {", "computeGarbageDelayMs() uint64 { if true { return 0 }"},
 	}},
-	{"outcome-record", "lost-replies", []history.Promise{history.ExactlyOnce}, []substitution{
+	{"outcome-record", "lost-replies", "1m", []history.Promise{history.ExactlyOnce}, []substitution{
 		{"internal/shard/outcome.go", "t.setRow(write.key, recorded)", ""},
 	}},
-	{"read-confirmation", "isolate-leader", []history.Promise{history.Linearizability}, []substitution{
+	{"read-confirmation", "isolate-leader", "4m", []history.Promise{history.Linearizability}, []substitution{
 		{"internal/multiraft/confirmation.go", "isConfirmed() bool {", "isConfirmed() bool { if true { return true }"},
 	}},
-	{"fragment-fsync", "total-power-loss", []history.Promise{history.Durability}, []substitution{
+	{"fragment-fsync", "total-power-loss", "0s", []history.Promise{history.Durability}, []substitution{
 		{"internal/segment/committer.go", "\t\terr = c.file.SyncData()\n", ""},
 	}},
 	// The checksum of the whole object goes too, so that only the harness's own comparison can notice.
-	{"checksum-verification", "flipped-bits", []history.Promise{history.Integrity}, []substitution{
+	{"checksum-verification", "flipped-bits", "4m", []history.Promise{history.Integrity}, []substitution{
 		{"internal/stripeio/verify.go", "table, data []byte) error {", "table, data []byte) error { if true { return nil }"},
 		{"client/verify.go", "verifyNext(data []byte) error {", "verifyNext(data []byte) error { if true { return nil }"},
 	}},
-	{"empty-disk-rule", "empty-disk-failover", []history.Promise{history.Linearizability, history.ExactlyOnce, history.OneWinner}, []substitution{
+	{"empty-disk-rule", "empty-disk-failover", "0s", []history.Promise{history.Linearizability, history.ExactlyOnce, history.OneWinner}, []substitution{
 		{"internal/membership/member.go", "if node.StoreId == m.host.StoreID() {", "if node.Name == m.options.Node.Name {"},
 	}},
 }
@@ -125,7 +126,7 @@ func TestMutantsAreDetected(t *testing.T) {
 			executable := tested.buildExecutable(t, "./test/faults", "test", "-c", "-vet=off")
 			tested.requireViolation(t, func(seed, directory string) []byte {
 				output := testcluster.RunCommand(t, exec.Command(executable, "-test.run=TestSimulatedCluster", "-test.cpu=1", "-test.timeout=5m",
-					"-first-seed", seed, "-seed-count=1", "-faults", tested.faultKinds, "-output-dir", directory))
+					"-first-seed", seed, "-seed-count=1", "-duration", tested.simulatedDuration, "-faults", tested.faultKinds, "-output-dir", directory))
 				report, err := os.ReadFile(filepath.Join(directory, "simulated-"+seed, "report.json"))
 				require.NoError(t, err, "%.3000s", output.Stderr)
 				return report

@@ -31,6 +31,8 @@ type key struct {
 	mutex      sync.Mutex
 	operations []history.Operation
 	usedSizes  map[int64]bool
+	// newest is the first reply with the highest version.
+	newest history.Operation
 }
 
 // reserveSize returns the first size from size on that no other put of the key has.
@@ -131,8 +133,13 @@ func (s *keySpace) addColdGroup(added *group) {
 	s.coldGroups = append(s.coldGroups, added)
 }
 
-func (s *keySpace) listGroups() []*group {
+// acquireGroups adds a user to every group.
+func (s *keySpace) acquireGroups() []*group {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.DeleteFunc(slices.Concat(s.coldGroups, s.hotGroups[:]), func(listed *group) bool { return listed == nil })
+	groups := slices.DeleteFunc(slices.Concat(s.coldGroups, s.hotGroups[:]), func(listed *group) bool { return listed == nil })
+	for _, acquired := range groups {
+		acquired.userCount.Add(1)
+	}
+	return groups
 }

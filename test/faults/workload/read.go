@@ -41,7 +41,7 @@ func (w *Workload) judgeReadError(k *key, start time.Time, isLive bool, err erro
 		}
 	case errors.Is(err, client.ErrUnreadable) && !isAnyOf(err, context.DeadlineExceeded, context.Canceled):
 		w.countEvent("unreadable")
-		if !w.options.MayBeUnreadable(start) {
+		if !w.options.MayBeUnreadable(time.Now().Add(-min(time.Since(start), longTimeout))) {
 			w.AddViolation(history.Durability, "read of %s with at most m storage servers impaired: %v", k.name, err)
 		}
 	case !isAnyOf(err, client.ErrUnavailable, client.ErrOutcomeUnknown, client.ErrClosed, context.DeadlineExceeded, context.Canceled):
@@ -167,7 +167,7 @@ func (w *Workload) listPage(ctx context.Context, random *rand.Rand, target store
 		if index == 0 {
 			w.recordCall(k, "list", observed, nil)
 		} else {
-			k.addOperation(observed)
+			w.addOperation(k, observed)
 		}
 	}
 	if len(entries) > 0 || len(page.Entries) > options.Limit {

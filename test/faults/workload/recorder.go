@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	maxKeptViolationCount = 50
+	maxKeptViolationCount = 10
+	maxSavedHistoryCount  = 50
 	checkTimeout          = 5 * time.Minute
 )
 
@@ -28,19 +29,18 @@ type Report struct {
 	// Counts has the calls by interface, variant and result.
 	Counts         map[string]int64 `json:"counts"`
 	ViolationCount int              `json:"violation_count"`
-	// Violations holds the first ones.
+	// Violations holds the first ones of each promise.
 	Violations []*history.Violation `json:"violations"`
 }
 
 // recorder orders and counts the calls, and collects the violations.
 type recorder struct {
-	outputDirectory string
-	clock           atomic.Int64
-	// violated is closed at the first violation.
-	violated chan struct{}
+	outputDirectory          string
+	clock, savedHistoryCount atomic.Int64
 
-	mutex  sync.Mutex
-	report Report
+	mutex           sync.Mutex
+	report          Report
+	violationCounts map[history.Promise]int
 }
 
 func (r *recorder) startCall(operation history.Operation, target store) history.Operation {
@@ -52,13 +52,20 @@ func (r *recorder) endCall(operation *history.Operation) {
 	operation.Return, operation.ReturnUnixMs = r.clock.Add(1), time.Now().UnixMilli()
 }
 
-func (k *key) addOperation(operation history.Operation) {
-	if operation.Version != 0 {
-		k.seenVersion.Store(operation.Version)
-	}
+// addOperation also makes a cheap check that ends the faults at once, since the full check waits for retirement.
+func (r *recorder) addOperation(k *key, operation history.Operation) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.operations = append(k.operations, operation)
+	if operation.Version == 0 {
+		return
+	}
+	k.seenVersion.Store(operation.Version)
+	if operation.Version > k.newest.Version {
+		k.newest = operation
+	} else if operation.Result == history.Found && operation.Version < k.newest.Version && operation.Call > k.newest.Return {
+		r.AddViolation(history.Monotonicity, "%s of %s saw version %d after version %d", operation.Kind, k.name, operation.Version, k.newest.Version)
+	}
 }
 
 // recordCall adds an ended call to the key's history, and counts it under variant.
@@ -66,7 +73,7 @@ func (r *recorder) recordCall(k *key, variant string, operation history.Operatio
 	if err != nil && !operation.Result.IsDefinite() {
 		operation.Error = err.Error()
 	}
-	k.addOperation(operation)
+	r.addOperation(k, operation)
 	if strings.HasSuffix(operation.Client, "/s3") {
 		variant = "s3 " + variant
 	}
@@ -86,18 +93,20 @@ func (r *recorder) countEvent(name string) {
 func (r *recorder) AddViolation(promise history.Promise, format string, arguments ...any) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.report.ViolationCount++; r.report.ViolationCount == 1 {
-		close(r.violated)
-	}
-	if len(r.report.Violations) < maxKeptViolationCount {
+	r.report.ViolationCount++
+	if r.violationCounts[promise]++; r.violationCounts[promise] <= maxKeptViolationCount {
 		violation := history.NewViolation(promise, format, arguments...)
 		violation.Message = time.Now().UTC().Format("15:04:05.000 ") + violation.Message
 		r.report.Violations = append(r.report.Violations, violation)
 	}
 }
 
-// Violated is closed at the first violation.
-func (r *recorder) Violated() <-chan struct{} { return r.violated }
+// HasViolation reports whether the run has failed.
+func (r *recorder) HasViolation() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.report.ViolationCount > 0
+}
 
 // GetReport returns the counts and the violations so far.
 func (r *recorder) GetReport() Report {
@@ -129,7 +138,7 @@ func (r *recorder) checkGroup(checked *group) {
 
 // saveHistory writes one operation per line. It returns the file's path, or why there is none.
 func (r *recorder) saveHistory(k *key, operations []history.Operation) string {
-	if r.outputDirectory == "" || r.GetReport().ViolationCount >= maxKeptViolationCount {
+	if r.outputDirectory == "" || r.savedHistoryCount.Add(1) > maxSavedHistoryCount {
 		return "not saved"
 	}
 	var lines []byte

@@ -20,23 +20,47 @@ const (
 	finalConcurrency = 16
 )
 
-// settleKey resolves each write ID that lacks a complete outcome, and again a sample of the others.
-func (w *Workload) settleKey(ctx context.Context, random *rand.Rand, target nativeStore, k *key) error {
+// settleKey resolves each write ID from before cutoff that lacks a complete outcome, and again a share of the others.
+func (w *Workload) settleKey(ctx context.Context, target nativeStore, k *key, cutoff time.Time, repeatedShare float64) error {
 	isSettledByID := map[client.WriteID]bool{}
 	for _, operation := range k.getOperations() {
 		if operation.Kind == history.Put || operation.Kind == history.Delete || operation.Kind == history.Resolve {
 			isComplete := operation.Result.IsDefinite() && (operation.Result != history.PreconditionFailed || operation.HasPreviousVersion)
-			isSettledByID[operation.WriteID] = isSettledByID[operation.WriteID] || isComplete
-		}
-	}
-	for writeID, isSettled := range isSettledByID {
-		if !isSettled || random.IntN(16) == 0 {
-			if err := w.resolveWrite(ctx, target, k, writeID); err != nil {
-				return err
+			if wasSettled, isListed := isSettledByID[operation.WriteID]; isListed || operation.CallUnixMs <= cutoff.UnixMilli() {
+				isSettledByID[operation.WriteID] = wasSettled || isComplete
 			}
 		}
 	}
+	for writeID, isSettled := range isSettledByID {
+		if isSettled && rand.Float64() >= repeatedShare {
+			continue
+		}
+		if err := w.resolveWrite(ctx, target, k, writeID); err != nil && (!isSettled || !errors.Is(err, client.ErrWriteIDExpired)) {
+			return err
+		}
+	}
 	return nil
+}
+
+// settleOldWrites resolves the writes in doubt before write_id_retention forgets their outcomes.
+func (w *Workload) settleOldWrites(random *rand.Rand) {
+	for interval := w.options.Settings.WriteIDRetention.Duration / 16; w.sleep(interval); {
+		var calls errgroup.Group
+		calls.SetLimit(finalConcurrency)
+		for _, used := range w.keys.acquireGroups() {
+			caller := w.pickSession(random)
+			calls.Go(func() error {
+				defer used.userCount.Add(-1)
+				ctx, cancel := context.WithTimeout(caller.ctx, interval/4)
+				defer cancel()
+				for _, k := range used.keys {
+					_ = w.settleKey(ctx, caller.native, k, time.Now().Add(-interval), 0) // The next pass repeats it.
+				}
+				return nil
+			})
+		}
+		_ = calls.Wait()
+	}
 }
 
 // verifyGroup settles the writes of a group that nobody else uses, and reads its objects. It returns their keys.
@@ -45,7 +69,7 @@ func (w *Workload) verifyGroup(random *rand.Rand, verified *group) (presentKeys 
 	for _, k := range verified.keys {
 		ctx, cancel := context.WithTimeout(caller.ctx, longTimeout)
 		isFound := false
-		if err = w.settleKey(ctx, random, caller.native, k); err == nil {
+		if err = w.settleKey(ctx, caller.native, k, time.Now(), 1.0/16); err == nil {
 			isFound, err = w.readObject(ctx, caller.native, k, nil)
 		}
 		if cancel(); err != nil {
@@ -81,18 +105,16 @@ func (w *Workload) retireGroup(random *rand.Rand, retired *group) error {
 func (w *Workload) finishGroups(finish func(*rand.Rand, *group) error) {
 	var calls errgroup.Group
 	calls.SetLimit(finalConcurrency)
-	var hasFailed atomic.Bool
-	for index, remaining := range w.keys.listGroups() {
+	for index, remaining := range w.keys.acquireGroups() {
 		calls.Go(func() error {
 			random, start := rand.New(rand.NewPCG(w.options.Seed, uint64(index))), time.Now()
 			err := finish(random, remaining)
-			for ; err != nil && time.Since(start) < finalTimeout && !hasFailed.Load(); err = finish(random, remaining) {
+			for ; err != nil && time.Since(start) < finalTimeout && !w.HasViolation(); err = finish(random, remaining) {
 				time.Sleep(time.Second)
 			}
 			if err == nil {
 				return nil
 			}
-			hasFailed.Store(true)
 			promise := history.Progress
 			if errors.Is(err, client.ErrUnreadable) {
 				promise = history.Durability

@@ -99,6 +99,8 @@ func classifyResponse(method string, statusCode int, body string) error {
 		return client.ErrUnreadable
 	case statusCode == http.StatusServiceUnavailable:
 		return client.ErrOutcomeUnknown
+	case strings.Contains(body, client.ErrWriteIDExpired.Error()):
+		return client.ErrWriteIDExpired
 	case statusCode == http.StatusPreconditionFailed:
 		return client.ErrPreconditionFailed
 	case statusCode == http.StatusRequestedRangeNotSatisfiable:

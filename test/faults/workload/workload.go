@@ -60,7 +60,7 @@ type Workload struct {
 func Start(options Options) (*Workload, error) {
 	newSlots := func() chan struct{} { return make(chan struct{}, max(options.WorkerCount/2, 8)) }
 	w := &Workload{
-		recorder: recorder{outputDirectory: options.OutputDirectory, violated: make(chan struct{}), report: Report{Counts: map[string]int64{}}},
+		recorder: recorder{outputDirectory: options.OutputDirectory, violationCounts: map[history.Promise]int{}, report: Report{Counts: map[string]int64{}}},
 		options:  options, keys: keySpace{prefix: options.Prefix, maxColdGroupCount: options.ColdGroupCount},
 		sessions: make([]atomic.Pointer[session], len(options.ClientNames)), stopped: make(chan struct{}),
 		slowReadSlots: newSlots(), heldPutSlots: newSlots(), waitSlots: newSlots(), retirementSlots: newSlots(),
@@ -78,6 +78,7 @@ func Start(options Options) (*Workload, error) {
 	for index := range options.WorkerCount {
 		w.goroutines.Go(func() { w.runWorker(rand.New(rand.NewPCG(options.Seed, uint64(index)+1))) })
 	}
+	w.goroutines.Go(func() { w.settleOldWrites(rand.New(rand.NewPCG(options.Seed, 0))) })
 	return w, nil
 }
 

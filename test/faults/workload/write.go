@@ -244,7 +244,9 @@ func (w *Workload) runHeldPut(random *rand.Rand, request write, hold time.Durati
 		cancel()
 		operation.Version = info.Version
 		if w.recordWrite(request.key, variant, operation, err) == history.Committed {
-			w.runRead(random, request.key, nil)
+			ctx, cancel = context.WithTimeout(caller.ctx, longTimeout)
+			_, _ = w.readObject(ctx, caller.native, request.key, nil) // The result is in the history.
+			cancel()
 		}
 	}
 }
