@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"strings"
 	"testing/iotest"
 	"time"
 
@@ -125,7 +126,9 @@ func (s s3Store) put(ctx context.Context, key string, content *io.SectionReader,
 // abandon breaks the connection before the last byte.
 func (s s3Store) abandon(ctx context.Context, key string, content *io.SectionReader) error {
 	body := io.MultiReader(io.LimitReader(content, content.Size()-1), iotest.ErrReader(errAbandoned))
-	if _, _, err := s.send(ctx, s3Request{method: http.MethodPut, key: key, body: body, size: content.Size()}); !errors.Is(err, errAbandoned) {
+	_, _, err := s.send(ctx, s3Request{method: http.MethodPut, key: key, body: body, size: content.Size()})
+	// net/http sometimes keeps only the text of the body's error.
+	if err == nil || !strings.Contains(err.Error(), errAbandoned.Error()) {
 		return err
 	}
 	return nil
