@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/routing"
@@ -45,6 +46,7 @@ type Options struct {
 type gateway struct {
 	Options
 	verifier        *sigv4.Verifier
+	xmlBudget       *semaphore.Weighted
 	pipelineSlots   chan struct{}
 	requestCount    *prometheus.CounterVec
 	requestDuration *prometheus.HistogramVec
@@ -62,6 +64,7 @@ func NewHandler(options Options) http.Handler {
 	return &gateway{
 		Options:       options,
 		verifier:      sigv4.NewVerifier(options.Region),
+		xmlBudget:     semaphore.NewWeighted(xmlBudgetBytes),
 		pipelineSlots: make(chan struct{}, maxPipelinedUploads),
 		requestCount: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "cpstore_gateway_requests_total",
@@ -90,6 +93,7 @@ type call struct {
 	authorization *sigv4.Authorization
 	chunkSigner   sigv4.ChunkSigner
 
+	reservedXMLBytes int64
 	// status is 0 until the response header is written.
 	status int
 }
@@ -146,6 +150,7 @@ func (c *call) serve() error {
 			return err
 		}
 	}
+	defer c.releaseXMLBudget()
 	return c.operation.handle(c)
 }
 

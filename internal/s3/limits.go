@@ -35,6 +35,16 @@ const (
 	maxSmallXMLBytes     = 64 << 10
 	// maxListXMLBytes applies to DeleteObjects and CompleteMultipartUpload.
 	maxListXMLBytes = 4 << 20
+	// maxXMLElements admits 10,000 parts with several fields each.
+	maxXMLElements = 80_000
+	// maxXMLSegmentBytes bounds a tag with its attributes and the text after it. An escaped key takes up to 6 KiB.
+	maxXMLSegmentBytes = 8 << 10
+)
+
+// The requests with XML bodies above maxSmallXMLBytes share xmlBudgetBytes, for which each waits up to xmlBudgetTimeout.
+const (
+	xmlBudgetBytes   = 32 << 20
+	xmlBudgetTimeout = 10 * time.Second
 )
 
 // maxPipelinedUploads bounds the uploads whose hashes run concurrently with the

@@ -3,6 +3,7 @@ package s3_test
 import (
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -62,11 +63,31 @@ func TestRefusesInputPastLimits(t *testing.T) {
 		for _, document := range []string{
 			"<Delete>" + strings.Repeat("<Object><Key>a</Key></Object>", 1001) + "</Delete>",
 			"<Delete>" + strings.Repeat("<a>", 1<<20),
+			"<Delete" + strings.Repeat(` a=""`, 800_000) + "><Object><Key>a</Key></Object></Delete>",
 			`<!DOCTYPE a [<!ENTITY e "key">]><Delete><Object><Key>&e;</Key></Object></Delete>`,
 		} {
 			f.send("POST /runs?delete", []byte(document)).requireError(http.StatusBadRequest, "MalformedXML")
 		}
+		f.send("PUT "+upload+"&partNumber=10001", nil).requireError(http.StatusBadRequest, "InvalidArgument")
+		f.send("POST "+upload, formatCompletion(make([][]byte, 10_001)...)).requireError(http.StatusBadRequest, "MalformedXML")
 		f.requireAbsent("/runs/key")
+	})
+}
+
+func TestLargeXMLBodiesShareBudget(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		formatDeletion := func(keyCount int) []byte {
+			return []byte("<Delete>" + strings.Repeat("<Object><Key>"+strings.Repeat("&quot;", 1024)+"</Key></Object>", keyCount) + "</Delete>")
+		}
+		var stalled *rawConnection
+		for range 8 {
+			stalled = f.dial().sendHeader("POST /runs?delete", "Content-Length: 4194304", "Expect: 100-continue")
+			stalled.receive().requireStatus(http.StatusContinue)
+		}
+		f.send("POST /runs?delete", formatDeletion(20)).requireError(http.StatusServiceUnavailable, "SlowDown")
+		f.send("POST /runs?delete", formatDeletion(1)).requireOK()
+		stalled.Close()
+		f.send("POST /runs?delete", formatDeletion(20)).requireOK()
 	})
 }
 
@@ -91,14 +112,29 @@ func TestClosesStalledConnections(t *testing.T) {
 	})
 }
 
-func TestSlowUploadSucceeds(t *testing.T) {
+// Each upload lasts more than twice the stage_timeout of 5 minutes, and the large ones span two stripes.
+func TestSlowUploadsOutliveStageTimeout(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		connection := f.dial().sendHeader("PUT /runs/key", "Content-Length: 3")
-		for _, character := range []byte("abc") {
-			time.Sleep(50 * time.Second)
-			connection.sendBytes([]byte{character})
+		const pauseCount = 14
+		small, large := generateBytes(64<<10), generateBytes(16<<20+2*pauseCount)
+		upload := f.createUpload("/runs/multipart")
+		contents := map[string][]byte{"/runs/small": small, "/runs/large": large, upload + "&partNumber=1": large}
+		connections := map[string]*rawConnection{}
+		for target, content := range contents {
+			connections[target] = f.dial().sendHeader("PUT "+target, "Content-Length: "+strconv.Itoa(len(content))).sendBytes(content[:len(content)-pauseCount])
 		}
-		connection.receive().requireOK()
-		f.requireContent("/runs/key", []byte("abc"))
+		for remainingBytes := pauseCount; remainingBytes > 0; remainingBytes-- {
+			time.Sleep(50 * time.Second)
+			for target, content := range contents {
+				connections[target].sendBytes(content[len(content)-remainingBytes:][:1])
+			}
+		}
+		for _, connection := range connections {
+			connection.receive().requireOK()
+		}
+		f.send("POST "+upload, formatCompletion(large)).requireOK()
+		f.requireContent("/runs/small", small)
+		f.requireContent("/runs/large", large)
+		f.requireContent("/runs/multipart", large)
 	})
 }

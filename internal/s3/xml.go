@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"context"
 	"encoding/xml"
 	"fmt"
 	"io"
@@ -90,12 +91,39 @@ func (c *call) readDocument(declared checksum, limitBytes int64) ([]byte, error)
 		return nil, err
 	}
 	defer body.close()
+	if err := c.reserveXMLBudget(body); err != nil {
+		return nil, err
+	}
 	encoded, err := io.ReadAll(body)
 	if err != nil {
 		return nil, err
 	}
 	_, err = body.verify()
 	return encoded, err
+}
+
+// reserveXMLBudget charges a large body to the gateway's budget until the request ends.
+func (c *call) reserveXMLBudget(body *content) error {
+	size := body.size
+	if size == unknownSize {
+		size = body.limit.bytes
+	}
+	if size <= maxSmallXMLBytes {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, xmlBudgetTimeout)
+	defer cancel()
+	if c.xmlBudget.Acquire(ctx, size) != nil {
+		return apierror.SlowDown.Errorf("other requests' XML bodies have filled the gateway's limit of %d bytes", xmlBudgetBytes)
+	}
+	c.reservedXMLBytes += size
+	return nil
+}
+
+func (c *call) releaseXMLBudget() {
+	if c.reservedXMLBytes > 0 {
+		c.xmlBudget.Release(c.reservedXMLBytes)
+	}
 }
 
 // readXML decodes the request body, which any checksum header describes.
@@ -111,13 +139,15 @@ func (c *call) readXML(document any, limitBytes int64) error {
 	return decodeXML(encoded, document)
 }
 
-// maxXMLElements bounds the memory of a decoded document: 10,000 parts with several fields each.
-const maxXMLElements = 80_000
-
 // decodeXML ignores namespaces, which htslib omits. encoding/xml expands no declared entities.
 func decodeXML(encoded []byte, document any) error {
 	if bytes.Count(encoded, []byte("<"))-bytes.Count(encoded, []byte("</")) > maxXMLElements {
 		return apierror.MalformedXML.Errorf("the XML body has more than %d elements", maxXMLElements)
+	}
+	for segment := range bytes.SplitSeq(encoded, []byte("<")) {
+		if len(segment) > maxXMLSegmentBytes {
+			return apierror.MalformedXML.Errorf("the XML body has a tag or a text of more than %d bytes", maxXMLSegmentBytes)
+		}
 	}
 	if err := xml.Unmarshal(encoded, document); err != nil {
 		return apierror.MalformedXML.Errorf("the XML body is invalid: %.200s", err.Error())
