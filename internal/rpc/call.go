@@ -45,7 +45,7 @@ type messagePointer[T any] interface {
 func HandleAsync[T any, Pointer messagePointer[T]](s *Server, method protocol.Method, access Access, handle func(call *Call, request *T)) {
 	s.handlers[method].Store(&handler{access: access, dispatch: func(call *Call, message []byte) {
 		request := new(T)
-		if err := Pointer(request).UnmarshalVT(message); err != nil {
+		if err := call.decodeRequest(Pointer(request), message); err != nil {
 			call.Fail(protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "malformed %s request: %v", method, err))
 			return
 		}
@@ -94,6 +94,15 @@ type Call struct {
 	isOneWay   bool
 	isAnswered atomic.Bool
 	reply      frame
+}
+
+func (c *Call) decodeRequest(request Message, encoded []byte) error {
+	if !c.connection.isNode() {
+		if err := checkExpansion(request, encoded); err != nil {
+			return err
+		}
+	}
+	return request.UnmarshalVT(encoded)
 }
 
 // KeyID returns the caller's authenticated key.
