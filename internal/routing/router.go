@@ -181,18 +181,19 @@ func (r *Router) IsAdmin(keyID string) bool { return r.View().IsAdmin(keyID) }
 
 // GetSecrets implements rpc.ServerOptions.GetSecrets for a router with the node credential. It calls a key
 // unknown (UNAUTHENTICATED) only after a rate-limited refresh, and returns UNAVAILABLE if that fails.
+// Its errors omit an unknown key's ID, which may be a secret in the wrong field.
 func (r *Router) GetSecrets(ctx context.Context, keyID string) ([]string, error) {
 	if keyID == rpc.NodeKeyID && r.options.Credential.KeyID == rpc.NodeKeyID {
 		return []string{r.options.Credential.Secret}, nil
 	}
 	if view := r.View(); view == nil || view.Key(keyID) == nil {
 		if err := r.awaitRefresh(ctx, r.lazyRefresh); err != nil {
-			return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "access key %.64q is not in the cached cluster map: %v", keyID, err)
+			return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "the access key is not in the cached cluster map: %v", err)
 		}
 	}
 	switch key := r.View().Key(keyID); {
 	case key == nil:
-		return nil, protocol.Errorf(protocol.Code_UNAUTHENTICATED, "access key %.64q is unknown", keyID)
+		return nil, protocol.Errorf(protocol.Code_UNAUTHENTICATED, "the access key is unknown")
 	case key.IsRevoked:
 		return nil, protocol.Errorf(protocol.Code_UNAUTHENTICATED, "access key %q is revoked", keyID)
 	default:

@@ -212,7 +212,7 @@ func verifyClient(ctx context.Context, stream io.ReadWriter, clusterID string, g
 	}
 	secrets, err := getSecrets(ctx, hello.KeyId)
 	if code := protocol.GetCode(err); err != nil && code != protocol.Code_UNAUTHENTICATED {
-		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "cannot verify access key %.64q: %.512v", hello.KeyId, err)
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "cannot verify the access key: %.512v", err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -221,7 +221,7 @@ func verifyClient(ctx context.Context, stream io.ReadWriter, clusterID string, g
 	})
 	switch {
 	case len(secrets) == 0:
-		return nil, newRefusal("access key %.64q is unknown", hello.KeyId)
+		return nil, newRefusal("the access key is unknown")
 	case index < 0:
 		return nil, newRefusal("wrong secret for access key %.64q", hello.KeyId)
 	}
