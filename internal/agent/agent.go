@@ -51,6 +51,8 @@ type Agent struct {
 	workers   sync.WaitGroup
 	witness   witness
 	heartbeat atomic.Pointer[heartbeatSource]
+	// registeredAddress is nil until Register has succeeded.
+	registeredAddress atomic.Pointer[string]
 
 	// saveMutex serializes the file writes and guards the fields below.
 	saveMutex            sync.Mutex

@@ -42,6 +42,7 @@ func (a *Agent) Register(ctx context.Context, node *protocol.Node, disks []*prot
 		if err != nil {
 			return nil, fmt.Errorf("register node %q: %w", node.Name, err)
 		}
+		a.registeredAddress.Store(new(node.Address))
 		a.logSaveError(a.saveMap())
 		return response, nil
 	}
@@ -77,7 +78,23 @@ func (a *Agent) runHeartbeats() {
 	}
 }
 
+// checkAddress fails once another process has registered under this node's name. Requests then go to that
+// process, and heartbeats from this one would hide its failure.
+func (a *Agent) checkAddress() error {
+	address := a.registeredAddress.Load()
+	if address == nil {
+		return nil
+	}
+	if node := a.options.Router.View().Node(a.heartbeat.Load().nodeID); node != nil && node.Address != *address {
+		return fmt.Errorf("another process has registered as node %q at %s", node.Name, node.Address)
+	}
+	return nil
+}
+
 func (a *Agent) sendHeartbeat() error {
+	if err := a.checkAddress(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(a.ctx, heartbeatTimeout)
 	defer cancel()
 	response := new(protocol.HeartbeatResponse)
