@@ -8,8 +8,8 @@ import (
 
 const (
 	maxChecksumBytes = 16
-	// maxPartAttributesBytes bounds a lookup that returns all MaxPartCount parts.
-	maxPartAttributesBytes = 512
+	// maxPartAttributesBytes keeps a lookup that returns all MaxPartCount parts within one RPC message.
+	maxPartAttributesBytes = 160
 	// maxUnixMs bounds every time and duration, so that their sums fit the 48 bits of an ID.
 	maxUnixMs = 1 << 46
 )
