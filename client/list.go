@@ -134,7 +134,7 @@ func mergeShardPages[Entry any](ctx context.Context, c *Client, bucketID uint32,
 	// Entries above the last one of a truncated page may have unseen predecessors.
 	var bounds []Entry
 	err = c.router.CallShards(ctx, allShardIDs, func(ctx context.Context, address string, shardIDs []uint32) ([]*protocol.Redirect, error) {
-		if c.router.View().Bucket(bucketID).GetIsDeleted() {
+		if c.router.View().IsBucketDeleted(bucketID) {
 			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "it was deleted")
 		}
 		page, err := fetchPage(ctx, address, shardIDs)

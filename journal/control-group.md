@@ -39,4 +39,4 @@ A client sees only the buckets that it has a grant on, which would seem to need 
 
 ## Known cost
 
-Tombstones make a delta a simple filter by epoch, but they are never dropped. A cluster can create 20,000 buckets in its lifetime.
+Tombstones make a delta a simple filter by epoch, but only those of buckets are ever dropped ([bugs](bugs.md)). A cluster can create 10,000 access keys in its lifetime.

@@ -1,7 +1,11 @@
 // Package clustermap provides an immutable, indexed view of a cluster map. It performs no I/O.
 package clustermap
 
-import "github.com/curlew-genomics/cpstore/internal/protocol"
+import (
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
 
 // View is the cluster map at one epoch. Views share their records and slices, so callers must modify neither.
 //
@@ -17,6 +21,8 @@ type View struct {
 	keys      table[string, *protocol.AccessKey]
 	nodeIDs   map[string]uint32
 	bucketIDs map[string]uint32
+	// prunedEpoch is ClusterMap.pruned_epoch.
+	prunedEpoch uint64
 }
 
 // New indexes a complete map and retains its records.
@@ -51,7 +57,19 @@ func (v *View) merge(delta *protocol.ClusterMap) *View {
 	if delta.Settings != nil {
 		next.settings = delta.Settings
 	}
+	if next.prunedEpoch = max(v.prunedEpoch, delta.PrunedEpoch); next.prunedEpoch > v.prunedEpoch {
+		next.buckets.records = PruneBuckets(next.buckets.records, next.prunedEpoch)
+		next.bucketIDs = indexNames(nil, next.buckets.records)
+	}
 	return next
+}
+
+// IsPrunable reports whether a bucket's record may be dropped. The name of a write-once bucket stays reserved.
+func IsPrunable(bucket *protocol.Bucket) bool { return bucket.IsDeleted && !bucket.IsWriteOnce }
+
+// PruneBuckets returns a copy of buckets without the tombstones that prunedEpoch drops.
+func PruneBuckets(buckets []*protocol.Bucket, prunedEpoch uint64) []*protocol.Bucket {
+	return slices.DeleteFunc(slices.Clone(buckets), func(bucket *protocol.Bucket) bool { return IsPrunable(bucket) && bucket.Epoch <= prunedEpoch })
 }
 
 // RecoveryEpochGap is added to the epoch when lost metadata is recovered. A process may have cached records
@@ -59,19 +77,23 @@ func (v *View) merge(delta *protocol.ClusterMap) *View {
 const RecoveryEpochGap = 1 << 21
 
 // Delta returns the records that changed after afterEpoch, secrets included; 0 gives the complete map.
-// The caller owns the message and its slices, but not the records.
+// So does an afterEpoch that precedes a dropped tombstone. The caller owns the message and its slices, but not the records.
 func (v *View) Delta(afterEpoch uint64) *protocol.ClusterMap {
+	if afterEpoch < v.prunedEpoch {
+		afterEpoch = 0
+	}
 	if afterEpoch+RecoveryEpochGap/2 <= v.epoch {
 		afterEpoch = 0
 	}
 	delta := &protocol.ClusterMap{
-		Epoch:     v.epoch,
-		BaseEpoch: afterEpoch,
-		Nodes:     v.nodes.listChanges(afterEpoch),
-		Disks:     v.disks.listChanges(afterEpoch),
-		Groups:    v.groups.listChanges(afterEpoch),
-		Buckets:   v.buckets.listChanges(afterEpoch),
-		Keys:      v.keys.listChanges(afterEpoch),
+		Epoch:       v.epoch,
+		BaseEpoch:   afterEpoch,
+		PrunedEpoch: v.prunedEpoch,
+		Nodes:       v.nodes.listChanges(afterEpoch),
+		Disks:       v.disks.listChanges(afterEpoch),
+		Groups:      v.groups.listChanges(afterEpoch),
+		Buckets:     v.buckets.listChanges(afterEpoch),
+		Keys:        v.keys.listChanges(afterEpoch),
 	}
 	if afterEpoch == 0 || v.settings.GetEpoch() > afterEpoch {
 		delta.Settings = v.settings
@@ -138,6 +160,12 @@ func (v *View) Bucket(id uint32) *protocol.Bucket {
 		return records[id-1]
 	}
 	return v.buckets.get(id)
+}
+
+// IsBucketDeleted reports whether the bucket is deleted. id must be 0, or come from this view or an earlier one.
+func (v *View) IsBucketDeleted(id uint32) bool {
+	bucket := v.Bucket(id)
+	return bucket.GetIsDeleted() || bucket == nil && id != 0 && v.prunedEpoch > 0
 }
 
 // BucketByName returns the bucket with the given name, unless it is deleted.

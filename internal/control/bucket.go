@@ -2,11 +2,56 @@ package control
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-const maxRequestIDBytes = 32
+const (
+	maxRequestIDBytes = 32
+	// maxPrunableBuckets is the number of tombstones at which a new bucket drops the older half.
+	maxPrunableBuckets = 4096
+)
+
+func (d *draft) findBucket(id uint32) *protocol.Bucket {
+	index, isFound := slices.BinarySearchFunc(d.Buckets, id, func(bucket *protocol.Bucket, id uint32) int { return cmp.Compare(bucket.Id, id) })
+	if !isFound {
+		return nil
+	}
+	return d.Buckets[index]
+}
+
+// getNextBucketID never repeats an ID, because tombstones are dropped only when a bucket with a higher ID is added.
+func getNextBucketID(buckets []*protocol.Bucket) uint32 {
+	if len(buckets) == 0 {
+		return 1
+	}
+	return buckets[len(buckets)-1].Id + 1
+}
+
+// addBucket appends bucket, and drops old tombstones if there are many.
+func (d *draft) addBucket(bucket *protocol.Bucket) error {
+	var deletionEpochs []uint64
+	for _, existing := range d.Buckets {
+		if clustermap.IsPrunable(existing) {
+			deletionEpochs = append(deletionEpochs, existing.Epoch)
+		}
+	}
+	buckets, prunedEpoch := d.Buckets, d.PrunedEpoch
+	if len(deletionEpochs) >= maxPrunableBuckets {
+		slices.Sort(deletionEpochs)
+		d.PrunedEpoch = min(deletionEpochs[len(deletionEpochs)-maxPrunableBuckets/2-1], d.base.Epoch)
+		d.Buckets = clustermap.PruneBuckets(d.Buckets, d.PrunedEpoch)
+	}
+	if err := d.checkAccessCapacity("buckets", len(d.Buckets)+1, MaxBucketCount, bucket.SizeVT()); err != nil {
+		d.Buckets, d.PrunedEpoch = buckets, prunedEpoch
+		return err
+	}
+	d.Buckets = append(d.Buckets, bucket)
+	return nil
+}
 
 func (d *draft) createBucket(request *protocol.CreateBucketRequest, nowUnixMs int64) error {
 	if err := protocol.ValidateBucketName(request.Name); err != nil {
@@ -26,20 +71,17 @@ func (d *draft) createBucket(request *protocol.CreateBucketRequest, nowUnixMs in
 		latest = bucket
 	}
 	switch {
+	case request.KnownEpoch > 0 && request.KnownEpoch < d.PrunedEpoch:
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "the request has known_epoch %d, but duplicates are recognized only from epoch %d on", request.KnownEpoch, d.PrunedEpoch)
 	case latest == nil:
 	case latest.IsDeleted && latest.IsWriteOnce:
 		return protocol.Errorf(protocol.Code_BUCKET_EXISTS, "bucket name %q belonged to a write-once bucket and cannot be used again", request.Name)
 	case !latest.IsDeleted || request.KnownEpoch > 0 && latest.Epoch > request.KnownEpoch:
 		return protocol.Errorf(protocol.Code_BUCKET_EXISTS, "bucket %q already exists", request.Name)
 	}
-	bucket := &protocol.Bucket{
-		Id: uint32(len(d.Buckets) + 1), Name: request.Name, IsWriteOnce: request.IsWriteOnce, CreatedUnixMs: nowUnixMs, RequestId: request.RequestId,
-	}
-	if err := d.checkAccessCapacity("buckets", len(d.Buckets)+1, MaxBucketCount, bucket.SizeVT()); err != nil {
-		return err
-	}
-	d.Buckets = append(d.Buckets, bucket)
-	return nil
+	return d.addBucket(&protocol.Bucket{
+		Id: getNextBucketID(d.Buckets), Name: request.Name, IsWriteOnce: request.IsWriteOnce, CreatedUnixMs: nowUnixMs, RequestId: request.RequestId,
+	})
 }
 
 func isDeletionInProgress(bucket *protocol.Bucket) bool {
@@ -49,7 +91,7 @@ func isDeletionInProgress(bucket *protocol.Bucket) bool {
 // beginDeletion starts sealing a bucket, unless a deletion is in progress or ended after request.KnownEpoch.
 // It returns the bucket's seal generation.
 func (d *draft) beginDeletion(request *protocol.DeleteBucketRequest) (uint64, error) {
-	bucket := getRecord(d.Buckets, request.BucketId)
+	bucket := d.findBucket(request.BucketId)
 	if bucket == nil {
 		return 0, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "bucket ID %d does not exist", request.BucketId)
 	}
@@ -64,14 +106,15 @@ func (d *draft) beginDeletion(request *protocol.DeleteBucketRequest) (uint64, er
 // advanceDeletion records that every shard has applied the seal or unseal of a generation, or that one
 // refused the seal. It ignores the result of an earlier generation.
 func (d *draft) advanceDeletion(bucketID uint32, generation uint64, isRefused bool) {
-	switch bucket := getRecord(d.Buckets, bucketID); {
-	case bucket.SealGeneration != generation:
+	switch bucket := d.findBucket(bucketID); {
+	case bucket == nil || bucket.SealGeneration != generation:
 	case bucket.IsUnsealing:
 		bucket.IsUnsealing = false
 	case bucket.IsSealing && isRefused:
 		bucket.IsSealing, bucket.IsUnsealing = false, true
 		bucket.SealGeneration++
 	case bucket.IsSealing:
-		bucket.IsSealing, bucket.IsDeleted = false, true
+		// The epoch is set at once, so that addBucket does not drop a tombstone of the same draft.
+		bucket.IsSealing, bucket.IsDeleted, bucket.Epoch = false, true, d.Epoch
 	}
 }

@@ -36,7 +36,7 @@ func (s *Service) deleteBucket(ctx context.Context, call *rpc.Call, request *pro
 			return nil, protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "the deletion of bucket %d has not ended: %v", request.BucketId, err)
 		}
 		switch bucket := view.Bucket(request.BucketId); {
-		case bucket.IsDeleted:
+		case view.IsBucketDeleted(request.BucketId):
 			return &protocol.MapChange{Epoch: view.Epoch()}, nil
 		case !isDeletionInProgress(bucket) || bucket.IsSealing && bucket.SealGeneration > generation:
 			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_EMPTY, "bucket %q is not empty", bucket.Name)

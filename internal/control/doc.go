@@ -6,7 +6,7 @@
 // distributes the map from its router's cache.
 package control
 
-// Limits of the cluster map. A removed record remains as a tombstone and still counts.
+// Limits of the cluster map. A removed record remains as a tombstone and still counts, until addBucket drops it.
 const (
 	MaxNodeCount    = 4096
 	MaxDiskCount    = 20_000

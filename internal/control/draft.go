@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -14,7 +15,7 @@ const (
 )
 
 // draft is a private deep copy of a complete map, with the next epoch. Records are modified in place or
-// appended, never reordered, so node, disk and bucket IDs equal their index plus one.
+// appended, never reordered, so node and disk IDs equal their index plus one. Only addBucket removes records.
 // A method that returns an error leaves the draft unchanged.
 type draft struct {
 	*protocol.ClusterMap
@@ -30,13 +31,14 @@ func newDraft(base *protocol.ClusterMap) *draft {
 // computeDelta returns the changed records, stamped with the draft's epoch, or nil if there are none.
 func (d *draft) computeDelta() *protocol.ClusterMap {
 	delta := &protocol.ClusterMap{
-		Epoch:     d.Epoch,
-		BaseEpoch: d.base.Epoch,
-		Nodes:     listChanged(d.base.Nodes, d.Nodes),
-		Disks:     listChanged(d.base.Disks, d.Disks),
-		Groups:    listChanged(d.base.Groups, d.Groups),
-		Buckets:   listChanged(d.base.Buckets, d.Buckets),
-		Keys:      listChanged(d.base.Keys, d.Keys),
+		Epoch:       d.Epoch,
+		BaseEpoch:   d.base.Epoch,
+		PrunedEpoch: d.PrunedEpoch,
+		Nodes:       listChanged(d.base.Nodes, d.Nodes),
+		Disks:       listChanged(d.base.Disks, d.Disks),
+		Groups:      listChanged(d.base.Groups, d.Groups),
+		Buckets:     listChanged(clustermap.PruneBuckets(d.base.Buckets, d.PrunedEpoch), d.Buckets),
+		Keys:        listChanged(d.base.Keys, d.Keys),
 	}
 	if !d.Settings.EqualVT(d.base.Settings) {
 		delta.Settings = d.Settings
@@ -78,7 +80,7 @@ func stampRecords(clusterMap *protocol.ClusterMap) {
 	}
 }
 
-// getRecord returns the node, disk or bucket with the given ID, or nil.
+// getRecord returns the node or disk with the given ID, or nil.
 func getRecord[Record any](records []*Record, id uint32) *Record {
 	if id == 0 || uint64(id) > uint64(len(records)) {
 		return nil

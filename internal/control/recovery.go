@@ -33,7 +33,7 @@ func NewRecoveredMap(surviving *protocol.ClusterMap, survivor *protocol.Node) (*
 // AddRecoveredBuckets adds a bucket named recovered-ID for each ID up to highestID that the map lacks.
 // A new bucket would otherwise take such an ID, and expose the objects that the shards hold under it.
 func AddRecoveredBuckets(clusterMap *protocol.ClusterMap, highestID uint32) {
-	for id := uint32(len(clusterMap.Buckets)) + 1; id <= highestID; id++ {
+	for id := getNextBucketID(clusterMap.Buckets); id <= highestID; id++ {
 		clusterMap.Buckets = append(clusterMap.Buckets, &protocol.Bucket{Epoch: clusterMap.Epoch, Id: id, Name: fmt.Sprint("recovered-", id)})
 	}
 }

@@ -86,8 +86,20 @@ func (m *StateMachine) Apply(batch *pebble.Batch, index uint64, data []byte) (an
 	if !m.hasRows {
 		delta = next.Delta(0)
 	}
+	previous := m.applied
 	m.applied, m.hasRows = next, true
-	return true, writeRows(batch, delta)
+	return true, errors.Join(writeRows(batch, delta), deletePrunedRows(batch, previous, next))
+}
+
+// deletePrunedRows deletes the rows of the buckets that previous has and next lacks.
+func deletePrunedRows(batch *pebble.Batch, previous, next *clustermap.View) (err error) {
+	for _, bucket := range previous.Buckets() {
+		if bucket.IsDeleted && next.Bucket(bucket.Id) == nil {
+			key := binary.BigEndian.AppendUint32(append(multiraft.KeyPrefix(protocol.ControlGroupID), rowBucket), bucket.Id)
+			err = errors.Join(err, batch.Delete(key, nil))
+		}
+	}
+	return err
 }
 
 // Publish makes the applied entries visible to View and onChange.
@@ -120,7 +132,7 @@ func writeRows(batch *pebble.Batch, delta *protocol.ClusterMap) (err error) {
 		err = errors.Join(err, encodeErr, batch.Set(slices.Concat(prefix, []byte{kind}, id), value, nil))
 	}
 	encodeID := func(id uint32) []byte { return binary.BigEndian.AppendUint32(nil, id) }
-	writeRow(rowEpoch, nil, &protocol.ClusterMap{Epoch: delta.Epoch})
+	writeRow(rowEpoch, nil, &protocol.ClusterMap{Epoch: delta.Epoch, PrunedEpoch: delta.PrunedEpoch})
 	if delta.Settings != nil {
 		writeRow(rowSettings, nil, &protocol.ClusterMap{Settings: delta.Settings})
 	}

@@ -142,7 +142,10 @@ type ClusterMap struct {
 	Groups    []*Group  `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
 	Buckets   []*Bucket `protobuf:"bytes,7,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	// Secrets are sent to nodes only, and the other fields to nodes and administrators.
-	Keys          []*AccessKey `protobuf:"bytes,8,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys []*AccessKey `protobuf:"bytes,8,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The tombstones of buckets that were deleted at or before this epoch are
+	// dropped, except write-once ones. No delta has a lower base_epoch.
+	PrunedEpoch   uint64 `protobuf:"varint,9,opt,name=pruned_epoch,json=prunedEpoch,proto3" json:"pruned_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +234,13 @@ func (x *ClusterMap) GetKeys() []*AccessKey {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *ClusterMap) GetPrunedEpoch() uint64 {
+	if x != nil {
+		return x.PrunedEpoch
+	}
+	return 0
 }
 
 type Settings struct {
@@ -1170,7 +1180,7 @@ var File_cluster_map_proto protoreflect.FileDescriptor
 
 const file_cluster_map_proto_rawDesc = "" +
 	"\n" +
-	"\x11cluster_map.proto\x12\acpstore\"\xb5\x02\n" +
+	"\x11cluster_map.proto\x12\acpstore\"\xd8\x02\n" +
 	"\n" +
 	"ClusterMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -1181,7 +1191,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x05disks\x18\x05 \x03(\v2\r.cpstore.DiskR\x05disks\x12&\n" +
 	"\x06groups\x18\x06 \x03(\v2\x0e.cpstore.GroupR\x06groups\x12)\n" +
 	"\abuckets\x18\a \x03(\v2\x0f.cpstore.BucketR\abuckets\x12&\n" +
-	"\x04keys\x18\b \x03(\v2\x12.cpstore.AccessKeyR\x04keys\"\xa2\x05\n" +
+	"\x04keys\x18\b \x03(\v2\x12.cpstore.AccessKeyR\x04keys\x12!\n" +
+	"\fpruned_epoch\x18\t \x01(\x04R\vprunedEpoch\"\xa2\x05\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +

@@ -28,6 +28,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.Epoch = m.Epoch
 	r.BaseEpoch = m.BaseEpoch
 	r.Settings = m.Settings.CloneVT()
+	r.PrunedEpoch = m.PrunedEpoch
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -417,6 +418,9 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 				return false
 			}
 		}
+	}
+	if this.PrunedEpoch != that.PrunedEpoch {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -849,6 +853,11 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PrunedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrunedEpoch))
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Keys) > 0 {
 		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
@@ -1744,6 +1753,9 @@ func (m *ClusterMap) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.PrunedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrunedEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2342,6 +2354,25 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrunedEpoch", wireType)
+			}
+			m.PrunedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PrunedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

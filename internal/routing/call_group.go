@@ -195,8 +195,8 @@ func (c *groupCall) checkBucket() error {
 	case interface{ GetBucketId() uint32 }:
 		bucketID = message.GetBucketId()
 	}
-	if bucket := view.Bucket(bucketID); bucket.GetIsDeleted() {
-		return protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "bucket %q was deleted", bucket.Name)
+	if view.IsBucketDeleted(bucketID) {
+		return protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "bucket ID %d was deleted", bucketID)
 	}
 	return nil
 }
