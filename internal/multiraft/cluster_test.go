@@ -79,7 +79,7 @@ type testNode struct {
 
 type networkFaults struct {
 	lossPercent, duplicatePercent int
-	maxJitter                     time.Duration
+	maxJitter, chunkDelay         time.Duration
 	// isBlocked drops the batches for which it returns true.
 	isBlocked func(fromID, toID uint32, batch []byte) bool
 }
@@ -131,7 +131,7 @@ func (t testTransport) Send(nodeID uint32, batch []byte) {
 }
 
 func (t testTransport) SendSnapshotChunk(_ context.Context, nodeID uint32, chunk []byte) error {
-	time.Sleep(networkDelay)
+	time.Sleep(networkDelay + t.cluster.faults.Load().chunkDelay)
 	host := t.cluster.getHost(nodeID)
 	if host == nil || t.isBlocked(nodeID, chunk) || rand.IntN(100) < t.cluster.faults.Load().lossPercent {
 		return errors.New("unreachable")

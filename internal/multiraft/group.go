@@ -52,10 +52,11 @@ type group struct {
 	applier               *applier // runs all of applyTasks
 	applyTasks            []*applyTask
 
-	election          electionState
-	silentLeaderTicks int
-	leadership        *leadership // nil unless Raft's state is leader
-	desired           desiredMembership
+	election           electionState
+	silentLeaderTicks  int
+	awaitsSnapshotSlot bool
+	leadership         *leadership // nil unless Raft's state is leader
+	desired            desiredMembership
 }
 
 // groupView is an immutable copy of what other goroutines need from the event loop.
@@ -215,7 +216,8 @@ func (g *group) loadState(db *pebble.DB, initialVoters []uint64) (appliedState, 
 // raftStorage completes raft.Storage.
 type raftStorage struct {
 	*raftlog.Group
-	group *group
+	group     *group
+	admission *snapshotAdmission
 }
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -225,6 +227,9 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 
 // Snapshot returns only a lower bound on the index. sendSnapshot reads the actual state later.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	if !s.admission.admit(s.group) {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(s.group.appliedIndex.Load())}}, nil
 }
 
@@ -236,7 +241,7 @@ func (l *eventLoop) startNode(g *group, state appliedState) (err error) {
 	g.configuration, g.dispatchedIndex, g.flushedIndex = state.configuration, state.index, state.index
 	g.appliedIndex.Store(state.index)
 	g.node, err = raft.NewRawNode(&raft.Config{
-		ID: g.ReplicaID, Storage: raftStorage{g.log, g}, Applied: state.index,
+		ID: g.ReplicaID, Storage: raftStorage{g.log, g, &l.snapshotAdmission}, Applied: state.index,
 		ElectionTick: raftElectionTicks, HeartbeatTick: 1,
 		// The in-flight limit is per group, and a returning peer catches up in all groups at once.
 		MaxSizePerMsg: 64 << 10, MaxInflightBytes: 256 << 10, MaxInflightMsgs: 512, MaxCommittedSizePerReady: 1 << 20,

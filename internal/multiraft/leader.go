@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -43,6 +44,9 @@ type leadership struct {
 	caughtUpIndex, nextCaughtUpIndex uint64
 	healthyVoterIDs                  []uint64
 
+	// snapshotBytes holds what has been sent of the last snapshot for each replica.
+	snapshotBytes map[uint64]*atomic.Int64
+
 	isChangingConfiguration bool
 	isTransferring          bool
 	transferTick            int64 // when the last transfer began
@@ -57,7 +61,7 @@ func (l *eventLoop) startLeadership(g *group, term uint64) {
 	}
 	g.leadership = &leadership{
 		term: term, firstIndex: firstIndex, caughtUpIndex: firstIndex, nextCaughtUpIndex: firstIndex,
-		responseTicks: map[uint64]int64{}, transferTick: neverTick,
+		responseTicks: map[uint64]int64{}, snapshotBytes: map[uint64]*atomic.Int64{}, transferTick: neverTick,
 	}
 	g.readIndex.Store(firstIndex)
 	l.host.metrics.elections.Inc()

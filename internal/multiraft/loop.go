@@ -30,8 +30,9 @@ type eventLoop struct {
 	// writingWaiters wait for the frame in flight, unsealedWaiters for the next one.
 	writingWaiters, unsealedWaiters []syncWaiter
 
-	handOverEndTick int64
-	truncation      truncationState
+	handOverEndTick   int64
+	truncation        truncationState
+	snapshotAdmission snapshotAdmission
 }
 
 // syncWaiter holds either messages or a caller until a frame is durable.
@@ -73,6 +74,7 @@ func (l *eventLoop) runUntilStopped() (err error) {
 			l.tick()
 		}
 		l.processDirtyGroups()
+		l.snapshotAdmission.admittedCount = 0
 		l.startWrite()
 		l.sendQueuedBatches()
 		for _, worker := range l.appliers {

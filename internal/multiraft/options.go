@@ -62,7 +62,7 @@ type Sizes struct {
 	MemTableBytes   int64 // default 64 MiB
 	SegmentBytes    int64 // default 4 MiB
 	// MaxLogBytes bounds the log that is retained for a replica that is down; default 1 GiB.
-	// One that is catching up gets four times as much.
+	// One that is catching up gets four times as much, plus twice the size of its snapshot.
 	MaxLogBytes int64
 }
 

@@ -23,8 +23,6 @@ const (
 )
 
 type snapshotTransfers struct {
-	sendSlots chan struct{}
-
 	mutex sync.Mutex
 	// waiting holds the incoming transfers that are between two chunks, by transfer ID.
 	waiting     map[uint64]*incomingSnapshot
@@ -43,7 +41,7 @@ type incomingSnapshot struct {
 }
 
 func (t *snapshotTransfers) initialize() {
-	t.sendSlots, t.waiting = make(chan struct{}, maxOutgoingSnapshots), map[uint64]*incomingSnapshot{}
+	t.waiting = map[uint64]*incomingSnapshot{}
 }
 
 // acquire returns the transfer that a chunk starts or continues. The caller calls release.

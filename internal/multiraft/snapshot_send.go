@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,15 +31,51 @@ type chunkHeader struct {
 // Flag of a kindSnapshotChunk batch.
 const flagLastChunk = 1
 
+// snapshotAdmission limits the outgoing snapshots before Raft chooses their indexes.
+// A snapshot that waited afterwards would need the log from the start of its wait.
+type snapshotAdmission struct {
+	// admittedCount is reset by each iteration of the event loop, which also starts what it admitted.
+	activeCount, admittedCount int
+	waitingGroups              []*group
+}
+
+func (a *snapshotAdmission) admit(g *group) bool {
+	if a.activeCount+a.admittedCount < maxOutgoingSnapshots {
+		a.admittedCount++
+		return true
+	}
+	if !g.awaitsSnapshotSlot {
+		g.awaitsSnapshotSlot, a.waitingGroups = true, append(a.waitingGroups, g)
+	}
+	return false
+}
+
+// releaseSnapshotSlot sends the next waiting group a heartbeat, whose response makes Raft ask again.
+func (l *eventLoop) releaseSnapshotSlot() {
+	a := &l.snapshotAdmission
+	for a.activeCount--; len(a.waitingGroups) > 0; {
+		g := a.waitingGroups[0]
+		g.awaitsSnapshotSlot, a.waitingGroups = false, slices.Delete(a.waitingGroups, 0, 1)
+		if g.leadership != nil {
+			l.stepLocal(g, raftpb.MsgBeat)
+			return
+		}
+	}
+}
+
 // startSnapshot sends the snapshot that Raft asked for in the background, and reports the outcome.
 func (l *eventLoop) startSnapshot(g *group, message *raftpb.Message) {
 	h, leader, replicaID := l.host, g.leadership, message.GetTo()
 	if leader == nil {
 		return
 	}
+	sentBytes := &atomic.Int64{}
+	leader.snapshotBytes[replicaID] = sentBytes
+	l.snapshotAdmission.activeCount++
 	h.tasks.Go(func() {
-		err := h.sendSnapshot(g, leader.term, replicaID)
+		err := h.sendSnapshot(g, leader.term, replicaID, sentBytes)
 		h.inbox.addCommand(func() {
+			l.releaseSnapshotSlot()
 			if g.leadership != leader {
 				return
 			}
@@ -54,13 +92,7 @@ func (l *eventLoop) startSnapshot(g *group, message *raftpb.Message) {
 }
 
 // sendSnapshot streams a group's keys, of which the applied state is the first.
-func (h *Host) sendSnapshot(g *group, term, replicaID uint64) (err error) {
-	select {
-	case h.snapshots.sendSlots <- struct{}{}:
-		defer func() { <-h.snapshots.sendSlots }()
-	case <-h.ctx.Done():
-		return errStopped
-	}
+func (h *Host) sendSnapshot(g *group, term, replicaID uint64, sentBytes *atomic.Int64) (err error) {
 	// Unlike a Pebble snapshot, an iterator is not affected by a later excision of the group.
 	span := getGroupSpan(g.GroupID)
 	iterator, err := h.db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
@@ -80,6 +112,7 @@ func (h *Host) sendSnapshot(g *group, term, replicaID uint64) (err error) {
 		if chunk, err = appendRows(chunk, iterator); err != nil {
 			return err
 		}
+		sentBytes.Add(int64(len(chunk)))
 		var flags byte
 		if !iterator.Valid() {
 			flags = flagLastChunk

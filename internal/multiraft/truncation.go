@@ -13,9 +13,10 @@ const (
 	flushDelay = 20 * time.Second
 	// segmentRetention is how long a full segment is kept for a lagging replica, which then needs a snapshot.
 	segmentRetention = 10 * time.Minute
-	// catchUpLogFactor multiplies MaxLogBytes for a replica that is catching up. Without
-	// it, a large snapshot could be out of date each time that it has been sent.
-	catchUpLogFactor = 4
+	// A replica that is catching up may retain catchUpLogFactor x MaxLogBytes of log, plus snapshotLogFactor x
+	// what it was sent of a snapshot. With a fixed limit, a large snapshot would be out of date on every arrival.
+	catchUpLogFactor  = 4
+	snapshotLogFactor = 2
 )
 
 type truncationState struct {
@@ -64,7 +65,7 @@ func (l *eventLoop) isNeededByReplicas(g *group, index uint64) bool {
 }
 
 // isReplicaCatchingUp reports whether a responsive replica, after any snapshot that
-// it is being sent, will continue from the log at or before index.
+// it is being sent, will continue from the log at or before index, and may retain that much log.
 func (l *eventLoop) isReplicaCatchingUp(g *group, index uint64) (isCatchingUp bool) {
 	if g.leadership == nil {
 		return false
@@ -75,7 +76,11 @@ func (l *eventLoop) isReplicaCatchingUp(g *group, index uint64) (isCatchingUp bo
 		if progress.State == tracker.StateReplicate {
 			nextIndex = progress.Match + 1
 		}
-		isCatchingUp = isCatchingUp || firstIndex <= nextIndex && nextIndex <= index && l.isReplicaResponsive(g, replicaID)
+		maxLogBytes := catchUpLogFactor * l.host.options.Sizes.MaxLogBytes
+		if sentBytes := g.leadership.snapshotBytes[replicaID]; sentBytes != nil {
+			maxLogBytes += snapshotLogFactor * sentBytes.Load()
+		}
+		isCatchingUp = isCatchingUp || firstIndex <= nextIndex && nextIndex <= index && l.log.LiveBytes() <= maxLogBytes && l.isReplicaResponsive(g, replicaID)
 	})
 	return isCatchingUp
 }
@@ -113,7 +118,7 @@ func (l *eventLoop) dropOldestSegment() bool {
 		}
 		if index > g.flushedIndex {
 			canDrop, needsFlush = false, needsFlush || g.appliedIndex.Load() >= index
-		} else if !isExpired && l.isNeededByReplicas(g, index) || liveBytes <= catchUpLogFactor*sizes.MaxLogBytes && l.isReplicaCatchingUp(g, index) {
+		} else if !isExpired && l.isNeededByReplicas(g, index) || l.isReplicaCatchingUp(g, index) {
 			canDrop = false
 		}
 	}

@@ -1,0 +1,34 @@
+package multiraft
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Each transfer lasts for more than catchUpLogFactor x MaxLogBytes of log, and half of them wait for a slot.
+func TestSlowSnapshotsAreSentOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const groupCount = 2 * maxOutgoingSnapshots
+		c := startCluster(t, 3, 3, groupCount)
+		c.moveLeaders(1)
+		c.crash(3)
+		c.commitEntries(8, 100_000)
+		time.Sleep(2 * flushDelay)
+		c.faults.Store(&networkFaults{chunkDelay: 10 * time.Second})
+		c.restart(3)
+		for range 400 {
+			c.commitEntries(1, 1000)
+			time.Sleep(100 * time.Millisecond)
+		}
+		for _, status := range c.getHost(1).ListGroups() {
+			require.Contains(t, status.HealthyVoterIDs, protocol.NewReplicaID(3, 1), "group %d", status.GroupID)
+		}
+		require.EqualValues(t, groupCount, getCount(c.getHost(1).metrics.sentSnapshots))
+		c.requireConvergence(1, 2, 3)
+	})
+}
