@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -109,4 +110,62 @@ func BenchmarkLargestObject(b *testing.B) {
 		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(commitTime.Milliseconds()), "ms/commit")
+}
+
+// measureTables returns the bytes that the tables occupy after a full compaction.
+func (r *replica) measureTables(b *testing.B, tables ...table) (total float64) {
+	require.NoError(b, r.db.Flush())
+	require.NoError(b, r.db.Compact(b.Context(), testPrefix, rowKey(testPrefix).computeEnd(), false))
+	for _, table := range tables {
+		start := keyspace(testPrefix).makeKey(table)
+		size, err := r.db.EstimateDiskUsage(start, start.computeEnd())
+		require.NoError(b, err)
+		total += float64(size)
+	}
+	return total
+}
+
+// BenchmarkStoredBytes measures one replica's disk space, with random IDs, checksums and disks, and 47-byte keys.
+func BenchmarkStoredBytes(b *testing.B) {
+	const rowCount, diskCount, commitIntervalMs = 100_000, 2880, 6
+	newStripe := func(r *replica, key string, dataCount, parityCount int) *protocol.Stripe {
+		r.nowUnixMs += commitIntervalMs
+		id := protocol.NewAttemptID(testBucketID, protocol.HashKey(testBucketID, key), time.UnixMilli(r.nowUnixMs))
+		stripe := &protocol.Stripe{AttemptId: id[:], Size: 64 << 10, DataFragmentCount: uint32(dataCount)}
+		for len(stripe.DiskIds) < dataCount+parityCount {
+			if diskID := 1 + rand.Uint32N(diskCount); !slices.Contains(stripe.DiskIds, diskID) {
+				stripe.DiskIds, stripe.Checksums = append(stripe.DiskIds, diskID), append(stripe.Checksums, rand.Uint64())
+			}
+		}
+		return stripe
+	}
+	b.Run("small-2+3", func(b *testing.B) {
+		r := newBenchmarkReplica(b)
+		for index := range rowCount {
+			key := fmt.Sprintf("runs/2027/run-%08d/sample-%08x.bam.bai", index, rand.Uint32())
+			writeID, checksum := protocol.NewUUIDv7(time.UnixMilli(r.nowUnixMs)), xxh3.HashString128(key).Bytes()
+			r.requireOutcome(kindCommitted, newCommand(key, &protocol.Commit{
+				Write: &protocol.Write{Id: writeID[:]}, Object: &protocol.Object{Size: 64 << 10, Checksum: checksum[:]}, Stripe: newStripe(r, key, 2, 3),
+			}))
+		}
+		b.ReportMetric(r.measureTables(b, tableVersions, tableAttempts)/rowCount, "B/object")
+		b.ReportMetric(r.measureTables(b, tableOutcomesV7)/rowCount, "B/outcome")
+	})
+	b.Run("large-8+3", func(b *testing.B) {
+		const stripesPerObject = 100
+		r := newBenchmarkReplica(b)
+		for index := range rowCount / stripesPerObject {
+			key, part := fmt.Sprint(index), &protocol.Part{Number: 1, PartId: r.newUUID()}
+			uploadID := r.createUpload(key, false)
+			for range stripesPerObject {
+				stripe := newStripe(r, key, 8, 3)
+				stripe.Size, stripe.Offset = 32<<20, part.Size
+				r.requireSuccess(newCommand(key, &protocol.AttachAttempt{UploadId: uploadID, PartId: part.PartId, Stripe: stripe}))
+				part.Size += uint64(stripe.Size)
+			}
+			r.requireSuccess(newFinishPart(key, uploadID, part))
+			r.requireOutcome(kindCommitted, r.newCompletion(key, uploadID, part))
+		}
+		b.ReportMetric(r.measureTables(b, tableVersions, tableAttempts, tableContents)/rowCount, "B/stripe")
+	})
 }

@@ -17,6 +17,9 @@ type DeleteQueue struct {
 	FragmentCount uint64
 	// FirstSequence is the lowest unacknowledged sequence number.
 	FirstSequence uint64
+	// onlyRow is the queue's row if it has just one, as it does while the disk keeps up.
+	// Reading and acknowledging that row then need no scan.
+	onlyRow string
 }
 
 func (s *Shard) loadDisks(r *reader) {
@@ -34,8 +37,8 @@ func decodeSequence(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(
 
 func (s *Shard) countDeletes(diskID uint32, sequence uint64, fragmentIDs []byte) {
 	queue, exists := s.deleteQueues[diskID]
-	if !exists {
-		queue.FirstSequence = sequence
+	if queue.onlyRow = ""; !exists {
+		queue.FirstSequence, queue.onlyRow = sequence, string(fragmentIDs)
 	}
 	queue.FragmentCount += uint64(len(fragmentIDs) / protocol.FragmentIDSize)
 	s.deleteQueues[diskID], s.hasDeleteQueuesChanged = queue, true
@@ -55,27 +58,37 @@ func (t *transaction) flushDeletes() {
 	}
 	for _, diskID := range slices.Sorted(maps.Keys(t.deletes)) {
 		if t.stats.FencedDisks[diskID] != protocol.State_STATE_REMOVED {
-			t.setBytes(t.makeKey(tableDeletes).addUint32(diskID).addUint64(t.index), t.deletes[diskID])
+			t.setBytes(t.makeDeleteKey(diskID, t.index), t.deletes[diskID])
 			t.countDeletes(diskID, t.index, t.deletes[diskID])
 		}
 	}
 }
 
+func (p keyspace) makeDeleteKey(diskID uint32, sequence uint64) rowKey {
+	return p.makeKey(tableDeletes).addUint32(diskID).addUint64(sequence)
+}
+
 func (p keyspace) makeDeleteBounds(diskID uint32, firstSequence uint64) (start, end rowKey) {
-	start = p.makeKey(tableDeletes).addUint32(diskID)
-	end = start.computeEnd()
-	return start.addUint64(firstSequence), end
+	return p.makeDeleteKey(diskID, firstSequence), p.makeKey(tableDeletes).addUint32(diskID).computeEnd()
 }
 
 // dropDeletes removes a disk's queue rows up to and including lastSequence.
 func (t *transaction) dropDeletes(diskID uint32, lastSequence uint64) {
 	queue, exists := t.deleteQueues[diskID]
-	if !exists {
+	if !exists || queue.FirstSequence > lastSequence {
 		return
 	}
 	t.hasDeleteQueuesChanged = true
+	if queue.onlyRow != "" {
+		t.deleteRow(t.makeDeleteKey(diskID, queue.FirstSequence))
+		delete(t.deleteQueues, diskID)
+		return
+	}
 	for key, value := range t.scanRange(t.makeDeleteBounds(diskID, queue.FirstSequence)) {
 		if queue.FirstSequence = decodeSequence(key); queue.FirstSequence > lastSequence {
+			if queue.FragmentCount == uint64(len(value)/protocol.FragmentIDSize) {
+				queue.onlyRow = string(value)
+			}
 			t.deleteQueues[diskID] = queue
 			return
 		}
@@ -109,8 +122,11 @@ func (t *transaction) applyFenceDisks(fence *protocol.FenceDisks) {
 func (s *Shard) ReadDeleteQueue(db *pebble.DB, diskID uint32, afterSequence uint64, limit int) (fragmentIDs []byte, lastSequence uint64, err error) {
 	lastSequence = afterSequence
 	queue, exists := s.GetStats().DeleteQueues[diskID]
-	if !exists {
+	switch {
+	case !exists || queue.onlyRow != "" && queue.FirstSequence <= afterSequence:
 		return nil, lastSequence, nil
+	case queue.onlyRow != "":
+		return []byte(queue.onlyRow), queue.FirstSequence, nil
 	}
 	fragmentIDs, err = runQuery(s, db, func(r *reader) (ids []byte, _ error) {
 		for key, value := range r.scanRange(r.makeDeleteBounds(diskID, max(queue.FirstSequence, afterSequence+1))) {
