@@ -119,32 +119,11 @@ func (h *Host) openDatabase() (err error) {
 		return err
 	}
 	h.databaseOptions = h.makeDatabaseOptions()
-	scheduler := &trackedScheduler{CompactionScheduler: h.databaseOptions.Experimental.CompactionScheduler}
-	h.databaseOptions.Experimental.CompactionScheduler = scheduler
 	h.db, err = pebble.Open(h.getPath(stateDirectoryName), h.databaseOptions)
 	if err != nil {
-		scheduler.Unregister()
 		return markCorruption(err)
 	}
 	return h.Err()
-}
-
-// trackedScheduler makes Unregister safe at any time. A failed pebble.Open may leave the scheduler's goroutine running.
-type trackedScheduler struct {
-	pebble.CompactionScheduler
-	isRegistered bool
-}
-
-func (s *trackedScheduler) Register(goroutineCount int, db pebble.DBForCompaction) {
-	s.isRegistered = true
-	s.CompactionScheduler.Register(goroutineCount, db)
-}
-
-func (s *trackedScheduler) Unregister() {
-	if s.isRegistered {
-		s.isRegistered = false
-		s.CompactionScheduler.Unregister()
-	}
 }
 
 func markCorruption(err error) error {
