@@ -29,3 +29,9 @@ A part's metadata is now limited to 160 bytes; S3 stores one checksum there. Tes
 When a copy of a storage server registered at another address, requests went to the copy, but the original kept sending heartbeats
 for the node. After the copy died the node was never marked lost, so its fragments were unreachable and nothing repaired them.
 A process now sends no heartbeats while the map has another address for its node. Test: `TestSupersededProcessDoesNotHideALostNode`.
+
+## A server that rejoined after a quarantine gave every shard the whole row cache
+
+The budget was divided by the shard count of the genesis, which such a store lacks. With 256 shards the empty caches alone took
+513 MiB, and each could grow to the 512 MiB meant for all of them. The count now comes from the cluster map.
+Test: `TestRowCacheIsDividedAmongShardsWithoutGenesis`.

@@ -70,10 +70,19 @@ func (s *Server) newStateMachine(groupID uint32, genesis *protocol.ClusterMap) m
 	cachedRowCount := int(cmp.Or(s.options.CacheBytes, multiraft.DefaultBlockCacheBytes) / 2 / shard.MaxCachedRowBytes)
 	machine := shard.New(groupID, shard.Options{
 		KeyPrefix: multiraft.KeyPrefix(groupID), OnKeysChanged: state.waiters.wakeKeys,
-		CachedRowCount: cachedRowCount / int(max(genesis.GetSettings().GetShardCount(), 1)),
+		CachedRowCount: cachedRowCount / s.getShardCount(genesis),
 	})
 	state.machine.Store(machine)
 	return machine
+}
+
+// getShardCount may be called before the server has joined. A store that joined a formed cluster may have no
+// genesis. If the cached map is lost too, the result is the largest count, which selects the smallest caches.
+func (s *Server) getShardCount(genesis *protocol.ClusterMap) int {
+	if view := s.options.Router.View(); view != nil {
+		return int(view.Settings().ShardCount)
+	}
+	return int(cmp.Or(genesis.GetSettings().GetShardCount(), protocol.MaxShardCount))
 }
 
 func (s *Server) handleLeaderChange(groupID uint32, isLeader bool) {

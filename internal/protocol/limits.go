@@ -17,6 +17,7 @@ const (
 	// MaxAttributesBytes bounds encoded Attributes, and encoded Tags.
 	MaxAttributesBytes = 16 << 10
 	MaxETagBytes       = 128
+	MaxShardCount      = 4096
 	MaxPartCount       = 10_000
 	MaxListEntries     = 1000
 	MaxLookupStripes   = 256

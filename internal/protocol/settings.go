@@ -17,10 +17,10 @@ func (s *Settings) RepairDelay() time.Duration {
 
 // Validate checks each setting's range.
 func (s *Settings) Validate() error {
-	const minTimerMs, maxShardCount = 1000, 4096
+	const minTimerMs = 1000
 	switch {
-	case s.GetShardCount() < 1 || s.ShardCount > maxShardCount:
-		return Errorf(Code_INVALID_ARGUMENT, "shard_count is %d, expected 1 to %d", s.GetShardCount(), maxShardCount)
+	case s.GetShardCount() < 1 || s.ShardCount > MaxShardCount:
+		return Errorf(Code_INVALID_ARGUMENT, "shard_count is %d, expected 1 to %d", s.GetShardCount(), MaxShardCount)
 	case s.ReplicaCount != 1 && s.ReplicaCount != 3 && s.ReplicaCount != 5:
 		return Errorf(Code_INVALID_ARGUMENT, "replica_count is %d, expected 1, 3 or 5", s.ReplicaCount)
 	case s.DataFragmentCount < 1 || s.ParityFragmentCount < 1 || uint64(s.DataFragmentCount)+uint64(s.ParityFragmentCount) > MaxStripeFragments:

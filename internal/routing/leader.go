@@ -36,7 +36,7 @@ type leaderCache struct {
 
 // getLeaderCache waits for the first map, unless the group is the control group, which the seeds lead to.
 func (r *Router) getLeaderCache(ctx context.Context, groupID uint32) (*leaderCache, error) {
-	slot := &r.leaders[min(groupID, maxShardCount)]
+	slot := &r.leaders[min(groupID, protocol.MaxShardCount)]
 	if cache := slot.Load(); cache != nil && cache.groupID == groupID {
 		return cache, nil
 	}
@@ -46,7 +46,7 @@ func (r *Router) getLeaderCache(ctx context.Context, groupID uint32) (*leaderCac
 		if view, err = r.WaitForView(ctx, 0); err != nil {
 			return nil, err
 		}
-		if groupID >= maxShardCount || view.Group(groupID) == nil {
+		if groupID >= protocol.MaxShardCount || view.Group(groupID) == nil {
 			return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "shard %d is not in the cluster map", groupID)
 		}
 	}

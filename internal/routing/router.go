@@ -17,9 +17,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-// maxShardCount is the limit of Settings.Validate.
-const maxShardCount = 4096
-
 var errRouterClosed = errors.New("the router is closed")
 
 // Options configures a Router.
@@ -41,7 +38,7 @@ type Router struct {
 	pool    *rpc.Pool
 	view    atomic.Pointer[clustermap.View]
 	// leaders is indexed by shard ID; the last element is the control group's.
-	leaders [maxShardCount + 1]atomic.Pointer[leaderCache]
+	leaders [protocol.MaxShardCount + 1]atomic.Pointer[leaderCache]
 
 	ctx        context.Context
 	cancel     context.CancelFunc
