@@ -158,6 +158,11 @@ func (h *Host) makeDatabaseOptions() *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { h.fail(fmt.Errorf("%w: %s", ErrCorrupt, info)) },
 		},
 	}
+	if sizes.MemTableBytes <= GetSmallSizes().MemTableBytes {
+		// One compaction at a time needs no default scheduler, whose goroutine outlives a failed Open.
+		options.CompactionConcurrencyRange = func() (int, int) { return 1, 1 }
+		options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	}
 	options.TargetFileSizes[0] = sizes.MemTableBytes / 8
 	// A flushable ingestion is durable only through the WAL.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }

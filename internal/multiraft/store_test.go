@@ -182,7 +182,10 @@ func TestReopenWithSameRegisterer(t *testing.T) {
 	}
 }
 
-func TestOpenReturnsWhenDiskFillsUp(t *testing.T) {
+// The bubble also fails if a failed Open leaves a goroutine behind.
+func TestOpenReturnsWhenDiskFillsUp(t *testing.T) { synctest.Test(t, openOnFillingDisk) }
+
+func openOnFillingDisk(t *testing.T) {
 	for allowedWriteCount, isOpen := int64(0), false; !isOpen; allowedWriteCount++ {
 		memory := filesystem.NewMemory()
 		options := Options{FS: memory, Directory: "raft", Sizes: GetSmallSizes()}
