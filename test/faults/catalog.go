@@ -197,8 +197,7 @@ func (f *fault) planDiskSwap(role string, isRollback bool) *host {
 	if isRollback {
 		swapDisk, f.delay, f.duration = target.machine.restoreDisk, f.duration, f.delay
 		f.prepare = func() error {
-			err := target.runExclusively(target.stopServer, target.machine.saveDisk)
-			_ = target.runExclusively(target.machine.start) // A corrupted server may fail to start.
+			err := target.runExclusively(target.stopServer, target.machine.saveDisk, target.tryStart)
 			if role == config.RoleMetadata && (f.roundFaultCount > 1 || len(f.targets) > 1) {
 				time.Sleep(witnessTime)
 			}
@@ -225,11 +224,8 @@ func (f *fault) planSwapDuringFailover(isRollback bool) {
 		time.Sleep(lagTime)
 		f.workload.StartBurst(2 * burstCallCount)
 		time.Sleep(lagTime / 3)
-		err = errors.Join(err, f.stopServers(killed, (*host).stopServer), swapDisk())
-		for _, restarted := range []*host{lagging[0], target} {
-			_ = restarted.runExclusively(restarted.machine.start) // A failed start is repeated after the round.
-		}
-		return err
+		return errors.Join(err, f.stopServers(killed, (*host).stopServer), swapDisk(),
+			lagging[0].runExclusively(lagging[0].tryStart), target.runExclusively(target.tryStart))
 	}
 }
 
@@ -291,7 +287,7 @@ func (f *fault) planDiskErrors(change func(*rules)) {
 						return target.machine.cutPower(0)
 					}
 					return nil
-				}, target.stopServer)
+				}, target.stopServer, target.tryStart)
 			})
 		}
 		return f.addRules(targets, change)

@@ -132,11 +132,7 @@ func (f *fault) stopServers(hosts []*host, stop func(*host) error) error {
 	f.markImpaired(hosts...)
 	results := make(chan error, len(hosts))
 	for _, stopped := range hosts {
-		f.addUndo(func() error {
-			// A start that another fault defeats is repeated after the round.
-			_ = stopped.runExclusively(stopped.machine.start)
-			return nil
-		})
+		f.addUndo(func() error { return stopped.runExclusively(stopped.tryStart) })
 		go func() { results <- stopped.runExclusively(func() error { return stop(stopped) }, stopped.stopServer) }()
 	}
 	var err error

@@ -81,6 +81,12 @@ func (h *host) stopServer() error {
 	return nil
 }
 
+// tryStart starts the server. A fault may defeat that, so superviseServers repeats it and judges the failure.
+func (h *host) tryStart() error {
+	_ = h.machine.start()
+	return nil
+}
+
 func (h *host) updateState(update func()) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

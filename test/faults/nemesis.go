@@ -133,8 +133,7 @@ func (n *nemesis) superviseServers() {
 			if errors.Is(exit, errCrashed) || !server.isCorrupted && !server.hasDiskErrors {
 				return exit
 			}
-			_ = server.machine.start() // The next call reports a failure.
-			return nil
+			return server.tryStart()
 		})
 		if err != nil {
 			n.workload.AddViolation(history.Contract, "node %s: %v", server.Name, err)
