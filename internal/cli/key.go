@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -62,7 +64,8 @@ func (a *application) newKeyCreateCommand() *cobra.Command {
 			}
 			clientConfig.AccessKey, clientConfig.SecretKey, key.Secret = key.ID, key.Secret, ""
 			if err := config.WriteFile(outputPath, clientConfig); err != nil {
-				return err
+				// Nobody has the key's secret.
+				return errors.Join(fmt.Errorf("write %s: %w", outputPath, err), admin.RevokeKey(ctx, router, key.ID))
 			}
 			return a.printResult(key, "wrote the configuration of key %s to %s", key.ID, outputPath)
 		}),

@@ -9,6 +9,27 @@ import (
 	"golang.org/x/term"
 )
 
+// progressDelay keeps a short command from drawing over the output of its pipeline.
+const progressDelay = 500 * time.Millisecond
+
+// delayedWriter discards what is written before startTime.
+type delayedWriter struct {
+	output    io.Writer
+	startTime time.Time
+}
+
+func (w delayedWriter) Write(data []byte) (int, error) {
+	if time.Now().Before(w.startTime) {
+		return len(data), nil
+	}
+	return w.output.Write(data)
+}
+
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
+}
+
 // progressBar shows transferred bytes, on a terminal only. It ignores display
 // errors, which must not fail a transfer.
 type progressBar struct{ bar *progressbar.ProgressBar }
@@ -25,8 +46,8 @@ func (a *application) newCountProgressBar(description string) progressBar {
 
 func (a *application) newBar(description string, showsBytes bool) progressBar {
 	output := io.Discard
-	if file, isFile := a.stderr.(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
-		output = file
+	if isTerminal(a.stderr) {
+		output = delayedWriter{output: a.stderr, startTime: time.Now().Add(progressDelay)}
 	}
 	return progressBar{progressbar.NewOptions64(-1,
 		progressbar.OptionSetWriter(output),

@@ -21,6 +21,8 @@ import (
 
 const configEnvironmentVariable = "CPSTORE_CONFIG"
 
+var stopSignals = []os.Signal{os.Interrupt, syscall.SIGTERM}
+
 // application holds the global flags and the standard streams.
 type application struct {
 	configPath     string
@@ -34,7 +36,7 @@ type application struct {
 
 // Run executes a command line and returns its exit code.
 func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
 	defer stop()
 	// A second signal terminates the process at once.
 	context.AfterFunc(ctx, stop)
@@ -51,6 +53,10 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	if !app.hasStarted {
 		err = usageError{err}
 	}
+	// The client reports a cancelled request as unavailable, which a script would retry.
+	if ctx.Err() != nil && (getExitCode(err) == exitUnavailable || getExitCode(err) == exitFailure && errors.Is(err, context.Canceled)) {
+		err = errInterrupted
+	}
 	return app.reportError(command, err)
 }
 
@@ -58,6 +64,7 @@ func (a *application) newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "cpstore",
 		Short:         "An erasure-coded object store in which a write is fully visible or not at all",
+		Version:       getVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
@@ -112,7 +119,7 @@ func (a *application) loadClientConfig() (client.Config, error) {
 	}
 	clientConfig, err := client.LoadConfig(path)
 	if err != nil {
-		return client.Config{}, fmt.Errorf("load the configuration: %w", err)
+		return client.Config{}, fmt.Errorf("load the client configuration: %w", err)
 	}
 	clientConfig.Timeout = a.requestTimeout
 	return clientConfig, nil

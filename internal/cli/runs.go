@@ -17,7 +17,7 @@ func (a *application) newPublishCommand() *cobra.Command {
 		Long:  "Upload a directory in parallel and commit its manifest last, only if absent.\nRunning it again after a failure resumes.",
 		Args:  cobra.ExactArgs(2),
 		RunE: a.runOnObject(1, func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
-			return a.transferRun("published", func(report func(client.Progress)) (client.RunInfo, error) {
+			return a.transferRun("publish", func(report func(client.Progress)) (client.RunInfo, error) {
 				options.Progress = report
 				return store.Publish(ctx, arguments[0], bucket, prefix, options)
 			})
@@ -35,7 +35,7 @@ func (a *application) newDownloadCommand() *cobra.Command {
 		Long:  "Download a published run. DIR must be absent or empty, and appears complete or not at all.",
 		Args:  cobra.ExactArgs(2),
 		RunE: a.runOnObject(0, func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
-			return a.transferRun("downloaded", func(report func(client.Progress)) (client.RunInfo, error) {
+			return a.transferRun("download", func(report func(client.Progress)) (client.RunInfo, error) {
 				options.Progress = report
 				return store.Download(ctx, bucket, prefix, arguments[1], options)
 			})
@@ -57,6 +57,6 @@ func (a *application) transferRun(verb string, transfer func(report func(client.
 	result := map[string]any{
 		"key": manifest.Key, "version": manifest.Version, "file_count": fileCount, "total_bytes": run.TotalBytes, "transferred_file_count": run.TransferredCount,
 	}
-	return a.printResult(result, "%s %s/%s  version=%d  %d files (%d transferred)  %s",
+	return a.printResult(result, "%sed %s/%s  version=%d  %d files (%d transferred)  %s",
 		verb, manifest.Bucket, quoteText(manifest.Key), manifest.Version, fileCount, run.TransferredCount, humanize.IBytes(uint64(run.TotalBytes)))
 }

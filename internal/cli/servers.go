@@ -52,7 +52,11 @@ func (a *application) loadNodeConfig() (config.Node, error) {
 	if err != nil {
 		return config.Node{}, err
 	}
-	return config.LoadNode(path)
+	nodeConfig, err := config.LoadNode(path)
+	if err != nil {
+		return config.Node{}, fmt.Errorf("load the node configuration: %w", err)
+	}
+	return nodeConfig, nil
 }
 
 func (a *application) newLogger(level slog.Level) *slog.Logger {
@@ -74,7 +78,7 @@ func (a *application) newInitCommand() *cobra.Command {
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			nodes, err := inventory.Load(arguments[0])
 			if err != nil {
-				return err
+				return fmt.Errorf("load the inventory: %w", err)
 			}
 			deployment, err := inventory.Write(nodes, arguments[1], rotationStep)
 			if err != nil {

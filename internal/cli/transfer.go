@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"os"
+	"os/signal"
 
 	"github.com/spf13/cobra"
 
@@ -36,6 +37,7 @@ func (a *application) putObject(ctx context.Context, store *client.Client, bucke
 	defer bar.close()
 	options.Progress = bar.add
 	if path == standardStreamPath {
+		terminateOnSignal()
 		enlargePipe(a.stdin)
 		return store.Put(ctx, bucket, key, a.stdin, options)
 	}
@@ -78,9 +80,18 @@ func (a *application) getObject(ctx context.Context, store *client.Client, bucke
 		return client.ObjectInfo{}, err
 	}
 	defer reader.Close()
+	terminateOnSignal()
 	enlargePipe(a.stdout)
-	_, length := reader.Range()
-	bar.set(0, length)
-	_, err = reader.WriteTo(io.MultiWriter(a.stdout, bar))
+	output := a.stdout
+	if !isTerminal(output) {
+		_, length := reader.Range()
+		bar.set(0, length)
+		output = io.MultiWriter(output, bar)
+	}
+	_, err = reader.WriteTo(output)
 	return reader.Info(), err
 }
+
+// terminateOnSignal restores the default action of the signals. A context cannot interrupt a blocked standard
+// stream, and a put must not outlive a producer that the same Ctrl-C ended, or it would commit truncated input.
+func terminateOnSignal() { signal.Reset(stopSignals...) }

@@ -13,11 +13,15 @@ func (a *application) newVersionCommand() *cobra.Command {
 		Short: "Print the version",
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			// The go command derives the version from the module or from the checkout.
-			build, _ := debug.ReadBuildInfo()
 			platform := runtime.GOOS + "/" + runtime.GOARCH
-			return a.printResult(map[string]string{"version": build.Main.Version, "go_version": build.GoVersion, "platform": platform},
-				"cpstore %s %s %s", build.Main.Version, build.GoVersion, platform)
+			return a.printResult(map[string]string{"version": getVersion(), "go_version": runtime.Version(), "platform": platform},
+				"cpstore %s %s %s", getVersion(), runtime.Version(), platform)
 		},
 	}
+}
+
+// getVersion returns what the go command derived from the module or from the checkout.
+func getVersion() string {
+	build, _ := debug.ReadBuildInfo()
+	return build.Main.Version
 }

@@ -96,3 +96,15 @@ func TestRotationKeepsAdjacentStepsCompatible(t *testing.T) {
 	_, err = Write(example, directory, "retire")
 	require.ErrorContains(t, err, `the next rotation step is "add"`)
 }
+
+func TestSecretsOfAnotherVersionAreRefused(t *testing.T) {
+	inventory, err := Load(examplePath)
+	require.NoError(t, err)
+	secrets, err := NewSecrets(inventory)
+	require.NoError(t, err)
+	secrets.Version++
+	directory := t.TempDir()
+	require.NoError(t, config.WriteFile(filepath.Join(directory, secretsFileName), secrets))
+	_, err = Write(inventory, directory, "")
+	require.ErrorContains(t, err, "has version 2")
+}

@@ -158,7 +158,7 @@ func (n *Node) lockDirectory(directory string) error {
 	fileSystem := n.environment.FS
 	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, "LOCK"))
 	if err != nil {
-		return fmt.Errorf("lock data directory %s, which a running node may be using: %w", directory, err)
+		return fmt.Errorf("data directory %s is missing, or locked by another process: %w", directory, err)
 	}
 	n.closers = append(n.closers, lock.Close)
 	return nil
