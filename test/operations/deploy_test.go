@@ -3,13 +3,17 @@ package operations
 import (
 	"net/http"
 	"os"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/s3/sigv4"
 )
 
 func TestDeployWithOneCommandPerMachine(t *testing.T) {
@@ -31,6 +35,29 @@ func TestDeployWithOneCommandPerMachine(t *testing.T) {
 		require.Equal(t, http.StatusOK, statusCode, name)
 		require.Contains(t, metrics, "\n"+metricPrefix, name)
 	}
+	load.finish()
+}
+
+func TestGatewayLogsTheWriteIDOfAFailedPut(t *testing.T) {
+	d, load := deploy(t)
+	name := d.addServer(config.RoleGateway, 1)
+	d.runInit()
+	d.launchProcess(name, "node", "--config", d.getNodePath(name), "--log-level", "debug")
+	d.waitUntilReady(name)
+
+	request, err := http.NewRequest(http.MethodPut, "https://"+d.getServer(name).Address+"/"+bucketName+"/key-0", strings.NewReader("refused"))
+	require.NoError(t, err)
+	writeID := client.NewWriteID().String()
+	request.Header.Set("If-None-Match", "*")
+	request.Header.Set("X-Cpstore-Write-Id", writeID)
+	credential, err := config.LoadClient(d.getClientPath())
+	require.NoError(t, err)
+	sigv4.NewSigner(credential.AccessKey, credential.SecretKey, "us-east-1").Sign(request, sigv4.UnsignedPayload, time.Now())
+	response, err := d.newHTTPClient().Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusPreconditionFailed, response.StatusCode)
+	d.waitForLog(name, "write_id="+writeID)
 	load.finish()
 }
 
@@ -74,16 +101,13 @@ func TestChangeAddresses(t *testing.T) {
 func (d *deployment) restartInTurn() {
 	for _, name := range d.listNames("") {
 		d.restartNode(name)
+		d.waitUntilHealthy()
 	}
-	d.waitUntilHealthy()
 }
 
 func TestRollingRestart(t *testing.T) {
 	d, load := deploy(t)
-	for _, name := range d.listNames("") {
-		d.restartNode(name)
-		d.waitUntilHealthy()
-	}
+	d.restartInTurn()
 	load.finish()
 }
 

@@ -202,13 +202,17 @@ func (d *deployment) retireNode(name string) {
 	require.NoFileExists(d.t, d.getNodePath(name))
 }
 
-// fetchURL returns the status code and the body of a response from a server that ca.pem certifies; 0 if there is none.
-func (d *deployment) fetchURL(address, path string) (int, string) {
+// newHTTPClient returns a client that trusts only ca.pem.
+func (d *deployment) newHTTPClient() *http.Client {
 	certificates, _ := os.ReadFile(d.joinPath("cluster", inventory.CAFileName)) // Without them the request fails.
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(certificates)
-	httpClient := http.Client{Timeout: waitTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}
-	response, err := httpClient.Get("https://" + address + path)
+	return &http.Client{Timeout: waitTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}
+}
+
+// fetchURL returns the status code and the body of a response, or 0 and the error.
+func (d *deployment) fetchURL(address, path string) (int, string) {
+	response, err := d.newHTTPClient().Get("https://" + address + path)
 	if err != nil {
 		return 0, err.Error()
 	}

@@ -32,7 +32,7 @@ func TestRecoverFromLostMajority(t *testing.T) {
 	d.waitUntilHealthy()
 	d.destroyNodes("metadata-1", "metadata-2")
 	recoverCommand := []string{"recover", "--config", d.getNodePath("metadata-3"), "--accept-data-loss"}
-	require.Contains(t, d.run(recoverCommand...).Stderr, "a running node")
+	require.Contains(t, d.run(recoverCommand...).Stderr, "locked by another process")
 	d.processes["metadata-3"].Kill()
 	require.Contains(t, d.run(recoverCommand[:3]...).Stderr, "LOST")
 
