@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-.PHONY: compare demo dist build test test-race test-clients soak latency faults mutants lint generate
+.PHONY: test-release compare demo dist build test test-race test-clients soak latency faults mutants lint generate
 
 build:
 	CGO_ENABLED=0 go build -o bin/cpstore ./cmd/cpstore
@@ -13,9 +13,9 @@ dist:
 	for architecture in amd64 arm64; do \
 		directory=cpstore-linux-$$architecture; \
 		rm -rf dist/$$directory && \
-		CGO_ENABLED=0 GOOS=linux GOARCH=$$architecture go build -trimpath -ldflags=-s -o dist/$$directory/cpstore ./cmd/cpstore && \
-		cp -r README.md LICENSE deploy docs dist/$$directory && \
-		tar -C dist -czf dist/$$directory.tar.gz $$directory || exit 1; \
+		CGO_ENABLED=0 GOOS=linux GOARCH=$$architecture go build -buildvcs=auto -trimpath -ldflags=-s -o dist/$$directory/cpstore ./cmd/cpstore && \
+		cp -r README.md CHANGELOG.md LICENSE deploy docs dist/$$directory && \
+		tar -C dist --owner=0 --group=0 -czf dist/$$directory.tar.gz $$directory || exit 1; \
 	done
 
 test:
@@ -55,6 +55,10 @@ faults:
 # Removes each safety mechanism in turn, and requires that the fault harness reports a violation.
 mutants:
 	go test -count 1 -timeout 45m -parallel $$(($$(nproc) / 2 + 1)) -v ./test/faults/mutants -mutants
+
+# Runs the archives and `go install` outside the checkout. Requires git, systemd-analyze and bash-completion.
+test-release: dist
+	go test -tags release -count 1 -timeout 20m ./test/release
 
 lint:
 	go vet ./...
