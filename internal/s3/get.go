@@ -55,14 +55,8 @@ func (c *call) getObject() error {
 	if err := selectRange(reader, selected.offset, selected.length); err != nil {
 		return err
 	}
-	writeBody := func() error {
-		_, err := reader.WriteTo(&responseBody{call: c, status: selected.status})
-		return err
-	}
-	if selected.length <= maxCoalescedBytes {
-		return c.coalesceWrites(int(selected.length), writeBody)
-	}
-	return writeBody()
+	_, err = reader.WriteTo(&responseBody{call: c, status: selected.status})
+	return err
 }
 
 // selectRange makes reader deliver a non-empty range of its version.

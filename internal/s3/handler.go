@@ -52,8 +52,8 @@ type gateway struct {
 	requestDuration *prometheus.HistogramVec
 }
 
-// NewHandler returns the S3 API. It must not be mounted on an http.ServeMux,
-// which would rewrite keys that contain "//" or "..".
+// NewHandler returns the S3 API, to be served by NewServer. It must not be mounted
+// on an http.ServeMux, which would rewrite keys that contain "//" or "..".
 func NewHandler(options Options) http.Handler {
 	options.Region = cmp.Or(options.Region, DefaultRegion)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
@@ -103,17 +103,9 @@ func (g *gateway) ServeHTTP(response http.ResponseWriter, request *http.Request)
 	c := &call{gateway: g, ctx: request.Context(), request: request, response: response, operation: &unknownOperation,
 		id: strconv.FormatUint(rand.Uint64()|1<<63, 16)}
 	c.setHeader(requestIDHeader, c.id)
-	if request.ContentLength != 0 {
-		// Also bounds net/http's draining of a body that the operation does not read.
-		c.extendReadDeadline()
-	} else if strings.EqualFold(request.Header.Get("Expect"), "100-continue") {
-		// net/http omits it for an empty body, after which botocore misparses the next response.
-		response.WriteHeader(http.StatusContinue)
-	}
-
-	err := c.serve()
-	isInterrupted := err != nil && c.status != 0
-	if err != nil {
+	if err := c.serve(); err != nil {
+		// After an error in mid-body the response is short, so the server closes the connection.
+		isInterrupted := c.status != 0
 		c.reportError(err)
 		if !isInterrupted && c.ctx.Err() != nil {
 			c.status = statusClientClosed
@@ -121,9 +113,6 @@ func (g *gateway) ServeHTTP(response http.ResponseWriter, request *http.Request)
 	}
 	g.requestCount.WithLabelValues(c.operation.name, strconv.Itoa(c.status)).Inc()
 	g.requestDuration.WithLabelValues(c.operation.name).Observe(time.Since(startTime).Seconds())
-	if isInterrupted {
-		panic(http.ErrAbortHandler) // Closes the connection, so the client cannot take the body for complete.
-	}
 }
 
 func (c *call) serve() error {

@@ -11,7 +11,6 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/s3/apierror"
 	"github.com/curlew-genomics/cpstore/internal/s3/chunked"
@@ -30,7 +29,7 @@ func (c *call) openBody(declared checksum, limit sizeLimit) (*content, error) {
 		return nil, apierror.NotImplemented.Errorf("the trailer %.64q is not supported by %s", trailerName, c.operation.name)
 	}
 
-	var source io.Reader = &connectionReader{call: c}
+	var source io.Reader = connectionReader{c.request.Body}
 	var decoder *chunked.Reader
 	var declaredSHA256 []byte
 	switch mode {
@@ -109,35 +108,16 @@ func parseContentMD5(header http.Header) ([]byte, error) {
 	return sum, nil
 }
 
-// connectionReader reads the HTTP body under bodyIdleTimeout, and converts its failures to S3 errors.
-type connectionReader struct {
-	call *call
-	err  error
-}
+// connectionReader converts the failures of an HTTP body to S3 errors.
+type connectionReader struct{ body io.Reader }
 
-func (r *connectionReader) Read(destination []byte) (int, error) {
-	// After the body, net/http reads the connection to detect a disconnect. A
-	// deadline set then would cancel the request's context.
-	if r.err != nil || r.call.request.ContentLength == 0 {
-		if r.err == nil {
-			r.err = io.EOF
-		}
-		return 0, r.err
-	}
-	r.call.extendReadDeadline()
-	count, err := r.call.request.Body.Read(destination)
+func (r connectionReader) Read(destination []byte) (int, error) {
+	count, err := r.body.Read(destination)
 	switch {
 	case err == nil, errors.Is(err, io.EOF):
-		r.err = err
+		return count, err
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		r.err = apierror.RequestTimeout.Errorf("the client sent no data for %s", bodyIdleTimeout)
-	default:
-		r.err = apierror.IncompleteBody.Errorf("reading the request body: %v", err)
+		return count, apierror.RequestTimeout.Errorf("the client sent no data for %s", bodyIdleTimeout)
 	}
-	return count, r.err
-}
-
-func (c *call) extendReadDeadline() {
-	// It fails only on a closed connection, where the read fails too.
-	_ = http.NewResponseController(c.response).SetReadDeadline(time.Now().Add(bodyIdleTimeout))
+	return count, apierror.IncompleteBody.Errorf("reading the request body: %v", err)
 }
