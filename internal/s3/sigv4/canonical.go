@@ -6,10 +6,12 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
+	"hash"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // Values of X-Amz-Content-Sha256.
@@ -34,7 +36,14 @@ const (
 // signingKey is derived from a secret for one date and region.
 type signingKey struct {
 	scope string
-	bytes []byte
+	// macs holds keyed hashes, whose Reset saves two of the six SHA-256 blocks of a signature.
+	macs sync.Pool
+}
+
+type keyedHash struct {
+	hash.Hash
+	// text is reused, because a slice that is passed to an interface cannot stay on the stack.
+	text []byte
 }
 
 func deriveKey(secret, date, region string) *signingKey {
@@ -42,18 +51,22 @@ func deriveKey(secret, date, region string) *signingKey {
 	for _, element := range []string{date, region, "s3", "aws4_request"} {
 		key = computeHMAC(key, []byte(element))
 	}
-	return &signingKey{scope: date + "/" + region + scopeSuffix, bytes: key}
+	return &signingKey{scope: date + "/" + region + scopeSuffix, macs: sync.Pool{New: func() any { return &keyedHash{Hash: hmac.New(sha256.New, key)} }}}
 }
 
 // sign returns the hexadecimal signature of a string to sign that ends with the digest.
 // middleLines is empty or ends with a newline.
 func (k *signingKey) sign(algorithmName, timestamp, middleLines string, digest []byte) string {
-	text := make([]byte, 0, 320)
+	mac := k.macs.Get().(*keyedHash)
+	defer k.macs.Put(mac)
+	text := mac.text[:0]
 	for _, line := range []string{algorithmName, timestamp, k.scope} {
 		text = append(append(text, line...), '\n')
 	}
-	text = hex.AppendEncode(append(text, middleLines...), digest)
-	return hex.EncodeToString(computeHMAC(k.bytes, text))
+	mac.text = hex.AppendEncode(append(text, middleLines...), digest)
+	mac.Reset()
+	mac.Write(mac.text)
+	return string(hex.AppendEncode(make([]byte, 0, 2*sha256.Size), mac.Sum(mac.text[:0])))
 }
 
 func computeHMAC(key, message []byte) []byte {
@@ -106,6 +119,10 @@ func appendHeaderValues(text []byte, request *http.Request, name string) []byte 
 		return append(text, cmp.Or(request.Host, request.URL.Host)...)
 	case "transfer-encoding":
 		values = request.TransferEncoding
+	case "x-amz-date": // Every request signs these two, and canonicalizing a name allocates.
+		values = request.Header[dateHeader]
+	case "x-amz-content-sha256":
+		values = request.Header[payloadHashHeader]
 	default:
 		values = request.Header.Values(name)
 	}
