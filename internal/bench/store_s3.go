@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -22,9 +21,6 @@ import (
 
 const (
 	s3PollInterval    = 100 * time.Millisecond
-	s3ResponseTimeout = 2 * time.Minute
-	// s3BufferBytes holds the headers and the body of a 64 KiB put, so that it takes one write.
-	s3BufferBytes     = 68 << 10
 	s3CopyBufferBytes = 256 << 10
 )
 
@@ -32,22 +28,17 @@ var errAbandoned = errors.New("abandoned upload")
 
 // s3Store is a minimal S3 client, so that the generator's own cost hides little of the server's. It never retries.
 type s3Store struct {
-	transport *http.Transport
-	signer    *sigv4.Signer
-	endpoints []*url.URL
-	bucket    string
+	signer *sigv4.Signer
+	pools  []*httpPool
+	bucket string
 }
 
 func newS3Store(options S3Options, endpoints []*url.URL, tlsConfig *tls.Config, bucket string) s3Store {
-	return s3Store{
-		transport: &http.Transport{
-			TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: math.MaxInt32, DisableCompression: true,
-			WriteBufferSize: s3BufferBytes, ResponseHeaderTimeout: s3ResponseTimeout,
-		},
-		signer:    sigv4.NewSigner(options.AccessKey, options.SecretKey, options.Region),
-		endpoints: endpoints,
-		bucket:    bucket,
+	store := s3Store{signer: sigv4.NewSigner(options.AccessKey, options.SecretKey, options.Region), bucket: bucket}
+	for _, endpoint := range endpoints {
+		store.pools = append(store.pools, newHTTPPool(endpoint, tlsConfig))
 	}
+	return store
 }
 
 type s3Request struct {
@@ -60,8 +51,9 @@ type s3Request struct {
 }
 
 // send returns the response's ETag and length.
-func (s s3Store) send(ctx context.Context, call s3Request) (revision, int64, error) {
-	target := *s.endpoints[rand.IntN(len(s.endpoints))]
+func (s s3Store) send(ctx context.Context, call s3Request) (current revision, size int64, err error) {
+	pool := s.pools[rand.IntN(len(s.pools))]
+	target := *pool.endpoint
 	target.Path, target.RawQuery = "/"+s.bucket, call.query
 	if call.key != "" {
 		target.Path += "/" + call.key
@@ -74,21 +66,21 @@ func (s s3Store) send(ctx context.Context, call s3Request) (revision, int64, err
 		request.Body = io.NopCloser(call.body)
 	}
 	s.signer.Sign(request, sigv4.UnsignedPayload, time.Now())
-	response, err := s.transport.RoundTrip(request.WithContext(ctx))
-	if err != nil {
-		return revision{}, 0, fmt.Errorf("%s %s: %w: %w", call.method, target.Path, client.ErrOutcomeUnknown, err)
+	sendErr := pool.sendRequest(ctx, request, func(response *http.Response) {
+		if response.StatusCode >= http.StatusMultipleChoices {
+			detail, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)) // The status decides.
+			err = fmt.Errorf("%s %s: %w: %s %q", call.method, target.Path, classifyStatus(response.StatusCode), response.Status, detail)
+			return
+		}
+		current, size = revision{IfETag: response.Header.Get("ETag")}, response.ContentLength
+		if call.readBody != nil {
+			err = call.readBody(response.Body)
+		}
+	})
+	if sendErr != nil {
+		err = fmt.Errorf("%s %s: %w: %w", call.method, target.Path, client.ErrOutcomeUnknown, sendErr)
 	}
-	defer response.Body.Close()
-	if response.StatusCode >= http.StatusMultipleChoices {
-		detail, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)) // The status decides.
-		return revision{}, 0, fmt.Errorf("%s %s: %w: %s %q", call.method, target.Path, classifyStatus(response.StatusCode), response.Status, detail)
-	}
-	if call.readBody != nil {
-		err = call.readBody(response.Body)
-	} else {
-		_, err = io.Copy(io.Discard, response.Body)
-	}
-	return revision{IfETag: response.Header.Get("ETag")}, response.ContentLength, err
+	return current, size, err
 }
 
 func classifyStatus(statusCode int) error {
@@ -127,7 +119,7 @@ func (s s3Store) put(ctx context.Context, key string, content *io.SectionReader,
 func (s s3Store) abandon(ctx context.Context, key string, content *io.SectionReader) error {
 	body := io.MultiReader(io.LimitReader(content, content.Size()-1), iotest.ErrReader(errAbandoned))
 	_, _, err := s.send(ctx, s3Request{method: http.MethodPut, key: key, body: body, size: content.Size()})
-	// net/http sometimes keeps only the text of the body's error.
+	// net/http keeps only the text of the body's error.
 	if err == nil || !strings.Contains(err.Error(), errAbandoned.Error()) {
 		return err
 	}
@@ -183,4 +175,8 @@ func (s s3Store) remove(ctx context.Context, key string) error {
 	return err
 }
 
-func (s s3Store) close() { s.transport.CloseIdleConnections() }
+func (s s3Store) close() {
+	for _, pool := range s.pools {
+		pool.closeIdle()
+	}
+}
