@@ -264,7 +264,9 @@ func FuzzConnection(f *testing.F) {
 			for _, err := c.reader.Peek(1); err == nil; _, err = c.reader.Peek(1) {
 				response, err := http.ReadResponse(c.reader, nil)
 				require.NoError(f, err)
-				require.NoError(f, response.Body.Close())
+				_, err = io.Copy(io.Discard, response.Body)
+				require.NoError(f, err)
+				response.Body.Close()
 			}
 		})
 	})
