@@ -87,7 +87,9 @@ func (c *call) reportError(err error) {
 
 func (c *call) logError(err error, apiError *apierror.Error) {
 	level := slog.LevelDebug
-	if apiError.Code.Status >= http.StatusInternalServerError && apiError.Code != apierror.NotImplemented && c.ctx.Err() == nil {
+	// A warning for each SlowDown would add to the overload; the request metrics count them.
+	isExpected := apiError.Code == apierror.NotImplemented || apiError.Code == apierror.SlowDown
+	if apiError.Code.Status >= http.StatusInternalServerError && !isExpected && c.ctx.Err() == nil {
 		level = slog.LevelWarn
 	}
 	if !c.Logger.Enabled(c.ctx, level) {

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,6 +48,7 @@ type gateway struct {
 	Options
 	verifier        *sigv4.Verifier
 	xmlBudget       *semaphore.Weighted
+	activeCount     atomic.Int64
 	pipelineSlots   chan struct{}
 	requestCount    *prometheus.CounterVec
 	requestDuration *prometheus.HistogramVec
@@ -116,6 +118,10 @@ func (g *gateway) ServeHTTP(response http.ResponseWriter, request *http.Request)
 }
 
 func (c *call) serve() error {
+	defer c.activeCount.Add(-1)
+	if c.activeCount.Add(1) > maxActiveRequests {
+		return apierror.SlowDown.Errorf("the gateway has %d requests in progress, which is its limit", maxActiveRequests)
+	}
 	var err error
 	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
 		return apierror.InvalidURI.Errorf("the query string is malformed")

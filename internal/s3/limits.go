@@ -9,9 +9,13 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/s3/apierror"
 )
 
+// maxActiveRequests bounds the memory of a gateway.
+const maxActiveRequests = 8192
+
 // Limits of a connection. docs/s3.md states every limit in this file.
 const (
-	maxConnections    = 8192
+	// maxConnections exceeds maxActiveRequests, so that an overload is answered with SlowDown, not with a reset.
+	maxConnections    = 2 * maxActiveRequests
 	maxHeaderBytes    = 32 << 10
 	headerTimeout     = 10 * time.Second
 	keepAliveTimeout  = 2 * time.Minute
