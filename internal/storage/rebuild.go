@@ -20,6 +20,8 @@ const (
 	maxQueuedRebuildCount = 256
 	// rebuildTimeout includes the wait for a slot and for repair_bytes_per_second.
 	rebuildTimeout = time.Minute
+	// minRebuildCostBytes is charged for a smaller fragment, whose cost is its messages, its sync and its log entry.
+	minRebuildCostBytes = 128 << 10
 )
 
 // rebuilder serves REBUILD_FRAGMENTS. Its rate limit counts the bytes that it stages.
@@ -65,7 +67,7 @@ func (r *rebuilder) rebuild(ctx context.Context, request *protocol.RebuildFragme
 			return protocol.Errorf(protocol.Code_STALE_MAP, "disk %d is not in the map at epoch %d", diskID, view.Epoch())
 		}
 		indexes[i], addresses[i] = int(request.FragmentIndexes[i]), view.Node(view.Disk(diskID).NodeId).GetAddress()
-		if err := r.limiter.WaitN(ctx, request.Stripe.FragmentSize()); err != nil {
+		if err := r.limiter.WaitN(ctx, max(request.Stripe.FragmentSize(), minRebuildCostBytes)); err != nil {
 			return protocol.Errorf(protocol.Code_OVERLOADED, "rebuild exceeds repair_rate: %v", err)
 		}
 	}
