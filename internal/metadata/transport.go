@@ -21,6 +21,10 @@ func (t raftTransport) Send(nodeID uint32, batch []byte) {
 	}
 }
 
+func (t raftTransport) IsReachable(nodeID uint32) bool {
+	return t.pool.IsResponsive(t.router.View().Node(nodeID).GetAddress())
+}
+
 func (t raftTransport) SendSnapshotChunk(ctx context.Context, nodeID uint32, chunk []byte) error {
 	node := t.router.View().Node(nodeID)
 	if node == nil {

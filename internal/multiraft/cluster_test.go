@@ -80,6 +80,8 @@ type testNode struct {
 type networkFaults struct {
 	lossPercent, duplicatePercent int
 	maxJitter, chunkDelay         time.Duration
+	// refusesConnections makes a crashed node unreachable, not only silent.
+	refusesConnections bool
 	// isBlocked drops the batches for which it returns true.
 	isBlocked func(fromID, toID uint32, batch []byte) bool
 }
@@ -128,6 +130,10 @@ func (t testTransport) Send(nodeID uint32, batch []byte) {
 			}
 		})
 	}
+}
+
+func (t testTransport) IsReachable(nodeID uint32) bool {
+	return !t.cluster.faults.Load().refusesConnections || t.cluster.getHost(nodeID) != nil
 }
 
 func (t testTransport) SendSnapshotChunk(_ context.Context, nodeID uint32, chunk []byte) error {

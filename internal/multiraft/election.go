@@ -144,7 +144,7 @@ func (l *eventLoop) receivePreVote(g *group, m *incomingMessage) {
 	if !isLeaderless && m.term > g.log.HardState().Term {
 		// The candidate's timeout can end a tick or two before this host's.
 		p := l.peers[getNodeID(g.leaderID)]
-		if m.from == g.leaderID || p == nil || l.tickCount-p.contact.liveTick > peerTimeoutTicks-3 {
+		if m.from == g.leaderID || p == nil || l.hasTimedOut(p.nodeID, l.tickCount-p.contact.liveTick+3) {
 			l.forgetLeader(g)
 			isLeaderless = true
 		}

@@ -65,6 +65,22 @@ func TestFailover(t *testing.T) {
 	}
 }
 
+func TestRefusedConnectionShortensFailover(t *testing.T) {
+	for _, nodeCount := range []int{3, 5} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, nodeCount, nodeCount, 64)
+			c.moveLeaders(1)
+			defer c.startClients(16)()
+			c.faults.Store(&networkFaults{refusesConnections: true})
+			time.Sleep(time.Second + rand.N(tickInterval))
+			c.crash(1)
+			duration := c.waitForLeaders(1)
+			t.Logf("%d nodes: %s", nodeCount, duration)
+			require.Less(t, duration, peerTimeoutTicks*tickInterval)
+		})
+	}
+}
+
 func TestSlowSyncCausesNoElectionAndBlocksNoRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 3, 3, 4)

@@ -16,6 +16,8 @@ const (
 	tickInterval = 50 * time.Millisecond
 	// peerTimeoutTicks of silence make a peer's followers elect new leaders.
 	peerTimeoutTicks = 8
+	// unreachableTimeoutTicks replaces it for a peer that refuses connections, as after a crash of its process.
+	unreachableTimeoutTicks = 2
 	// quorumTimeoutTicks without a live quorum of peers make a leader step down.
 	quorumTimeoutTicks = 8
 	// Raft's own timers (500 ms heartbeat, 2 to 4 s election) cover what peer liveness cannot see.
@@ -49,6 +51,8 @@ type Transport interface {
 	// Send delivers batch to the peer's Host.Receive. It never blocks, may drop
 	// the batch, and does not retain it.
 	Send(nodeID uint32, batch []byte)
+	// IsReachable is false while connections to the peer fail. It is a hint, and never blocks.
+	IsReachable(nodeID uint32) bool
 	// SendSnapshotChunk returns the result of the peer's Host.ReceiveSnapshotChunk.
 	SendSnapshotChunk(ctx context.Context, nodeID uint32, chunk []byte) error
 }

@@ -126,6 +126,11 @@ func (l *eventLoop) hasLiveQuorum(g *group) bool {
 	return g.configuration.hasQuorum(func(replicaID uint64) bool { return l.isReplicaLive(g, replicaID) })
 }
 
+// hasTimedOut reports whether a peer is no longer live after silentTicks.
+func (l *eventLoop) hasTimedOut(nodeID uint32, silentTicks int64) bool {
+	return silentTicks > peerTimeoutTicks || silentTicks > unreachableTimeoutTicks && !l.host.options.Transport.IsReachable(nodeID)
+}
+
 // tickPeers updates liveness, queues one heartbeat per peer, and reports whether any peer changed.
 func (l *eventLoop) tickPeers() (hasChanges bool) {
 	if l.arePeersStale {
@@ -135,7 +140,7 @@ func (l *eventLoop) tickPeers() (hasChanges bool) {
 	table.mutex.Lock()
 	for nodeID, c := range table.contacts {
 		p := l.getPeer(nodeID)
-		isLive := l.tickCount-c.liveTick <= peerTimeoutTicks
+		isLive := !l.hasTimedOut(nodeID, l.tickCount-c.liveTick)
 		p.hasRestarted = p.contact.incarnation != 0 && p.contact.incarnation != c.incarnation
 		p.hasChanged = p.hasRestarted || isLive != p.isLive
 		p.contact, p.isLive = *c, isLive
