@@ -10,10 +10,14 @@ below is removed. The usual cause would be harmless: three volumes that were not
 | Option (reasoned, not measured) | Verdict |
 |---|---|
 | The coordinator asks the storage servers before it forms | It must either wait for all of them at every first start, or miss those that are down. |
-| A random genesis ID in every map and on every disk | Sound, but changes three formats. |
+| A genesis ID on every disk | Sound, but changes the disk format. |
 | **Verdict requests name the disk's store ID; a disk with fragments that the map lacks cannot register** | Sound with one new field: only a registered disk ever receives a fragment. |
 
 Refusing the registration alone is not enough: a running server asks for verdicts with its cached map.
+
+A second hazard was found by reading. Once the new cluster's epoch passed the old one, a storage server would merge its deltas into
+the cached map, and could hand the mixture to a restored metadata server, which removes the replicas that a map does not assign to it.
+Maps therefore carry a genesis ID, and a foreign one is ignored.
 
 ## Rebuilding groups from survivors
 

@@ -2,6 +2,7 @@
 package clustermap
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -23,16 +24,17 @@ type View struct {
 	bucketIDs map[string]uint32
 	// prunedEpoch is ClusterMap.pruned_epoch.
 	prunedEpoch uint64
+	genesisID   uint64
 }
 
 // New indexes a complete map and retains its records.
 func New(clusterMap *protocol.ClusterMap) *View { return new(View).merge(clusterMap) }
 
 // Apply returns the view after a delta or a complete map, whose records it retains. It returns v if delta
-// is not newer, and STALE_MAP if delta starts after v's epoch. v may be nil.
+// is not newer or is foreign, and STALE_MAP if delta starts after v's epoch. v may be nil.
 func (v *View) Apply(delta *protocol.ClusterMap) (*View, error) {
 	switch {
-	case delta.GetEpoch() <= v.Epoch():
+	case delta.GetEpoch() <= v.Epoch() || v.IsForeign(delta):
 		return v, nil
 	case delta.BaseEpoch == 0:
 		return New(delta), nil
@@ -42,9 +44,15 @@ func (v *View) Apply(delta *protocol.ClusterMap) (*View, error) {
 	return v.merge(delta), nil
 }
 
+// IsForeign reports whether delta descends from another genesis than v. v may be nil.
+func (v *View) IsForeign(delta *protocol.ClusterMap) bool {
+	return v != nil && delta.GetGenesisId() != 0 && delta.GenesisId != v.genesisID
+}
+
 func (v *View) merge(delta *protocol.ClusterMap) *View {
 	next := &View{
 		epoch:     delta.Epoch,
+		genesisID: cmp.Or(v.genesisID, delta.GenesisId),
 		settings:  v.settings,
 		nodes:     v.nodes.update(delta.Nodes, v.epoch),
 		disks:     v.disks.update(delta.Disks, v.epoch),
@@ -89,6 +97,7 @@ func (v *View) Delta(afterEpoch uint64) *protocol.ClusterMap {
 		Epoch:       v.epoch,
 		BaseEpoch:   afterEpoch,
 		PrunedEpoch: v.prunedEpoch,
+		GenesisId:   v.genesisID,
 		Nodes:       v.nodes.listChanges(afterEpoch),
 		Disks:       v.disks.listChanges(afterEpoch),
 		Groups:      v.groups.listChanges(afterEpoch),

@@ -34,6 +34,7 @@ func (d *draft) computeDelta() *protocol.ClusterMap {
 		Epoch:       d.Epoch,
 		BaseEpoch:   d.base.Epoch,
 		PrunedEpoch: d.PrunedEpoch,
+		GenesisId:   d.GenesisId,
 		Nodes:       listChanged(d.base.Nodes, d.Nodes),
 		Disks:       listChanged(d.base.Disks, d.Disks),
 		Groups:      listChanged(d.base.Groups, d.Groups),

@@ -16,6 +16,7 @@ func NewGenesis(settings *protocol.Settings, metadataNodes []*protocol.Node, adm
 	slices.SortFunc(genesis.Nodes, func(a, b *protocol.Node) int { return cmp.Compare(a.Name, b.Name) })
 	for index, node := range genesis.Nodes {
 		node.Id = uint32(index + 1)
+		genesis.GenesisId ^= node.StoreId
 		node.Role = protocol.Role_ROLE_METADATA
 		node.Machine = cmp.Or(node.Machine, node.Name)
 	}

@@ -132,7 +132,7 @@ func writeRows(batch *pebble.Batch, delta *protocol.ClusterMap) (err error) {
 		err = errors.Join(err, encodeErr, batch.Set(slices.Concat(prefix, []byte{kind}, id), value, nil))
 	}
 	encodeID := func(id uint32) []byte { return binary.BigEndian.AppendUint32(nil, id) }
-	writeRow(rowEpoch, nil, &protocol.ClusterMap{Epoch: delta.Epoch, PrunedEpoch: delta.PrunedEpoch})
+	writeRow(rowEpoch, nil, &protocol.ClusterMap{Epoch: delta.Epoch, PrunedEpoch: delta.PrunedEpoch, GenesisId: delta.GenesisId})
 	if delta.Settings != nil {
 		writeRow(rowSettings, nil, &protocol.ClusterMap{Settings: delta.Settings})
 	}

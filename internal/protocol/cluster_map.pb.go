@@ -145,7 +145,9 @@ type ClusterMap struct {
 	Keys []*AccessKey `protobuf:"bytes,8,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The tombstones of buckets that were deleted at or before this epoch are
 	// dropped, except write-once ones. No delta has a lower base_epoch.
-	PrunedEpoch   uint64 `protobuf:"varint,9,opt,name=pruned_epoch,json=prunedEpoch,proto3" json:"pruned_epoch,omitempty"`
+	PrunedEpoch uint64 `protobuf:"varint,9,opt,name=pruned_epoch,json=prunedEpoch,proto3" json:"pruned_epoch,omitempty"`
+	// Differs between two clusters that formed under one cluster ID.
+	GenesisId     uint64 `protobuf:"fixed64,10,opt,name=genesis_id,json=genesisId,proto3" json:"genesis_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +241,13 @@ func (x *ClusterMap) GetKeys() []*AccessKey {
 func (x *ClusterMap) GetPrunedEpoch() uint64 {
 	if x != nil {
 		return x.PrunedEpoch
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetGenesisId() uint64 {
+	if x != nil {
+		return x.GenesisId
 	}
 	return 0
 }
@@ -1180,7 +1189,7 @@ var File_cluster_map_proto protoreflect.FileDescriptor
 
 const file_cluster_map_proto_rawDesc = "" +
 	"\n" +
-	"\x11cluster_map.proto\x12\acpstore\"\xd8\x02\n" +
+	"\x11cluster_map.proto\x12\acpstore\"\xf7\x02\n" +
 	"\n" +
 	"ClusterMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -1192,7 +1201,10 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x06groups\x18\x06 \x03(\v2\x0e.cpstore.GroupR\x06groups\x12)\n" +
 	"\abuckets\x18\a \x03(\v2\x0f.cpstore.BucketR\abuckets\x12&\n" +
 	"\x04keys\x18\b \x03(\v2\x12.cpstore.AccessKeyR\x04keys\x12!\n" +
-	"\fpruned_epoch\x18\t \x01(\x04R\vprunedEpoch\"\xa2\x05\n" +
+	"\fpruned_epoch\x18\t \x01(\x04R\vprunedEpoch\x12\x1d\n" +
+	"\n" +
+	"genesis_id\x18\n" +
+	" \x01(\x06R\tgenesisId\"\xa2\x05\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +

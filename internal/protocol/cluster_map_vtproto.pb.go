@@ -29,6 +29,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.BaseEpoch = m.BaseEpoch
 	r.Settings = m.Settings.CloneVT()
 	r.PrunedEpoch = m.PrunedEpoch
+	r.GenesisId = m.GenesisId
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -420,6 +421,9 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 		}
 	}
 	if this.PrunedEpoch != that.PrunedEpoch {
+		return false
+	}
+	if this.GenesisId != that.GenesisId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -853,6 +857,12 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GenesisId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GenesisId))
+		i--
+		dAtA[i] = 0x51
 	}
 	if m.PrunedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrunedEpoch))
@@ -1756,6 +1766,9 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if m.PrunedEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrunedEpoch))
 	}
+	if m.GenesisId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2373,6 +2386,16 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenesisId", wireType)
+			}
+			m.GenesisId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GenesisId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,10 +40,11 @@ type Router struct {
 	// leaders is indexed by shard ID; the last element is the control group's.
 	leaders [protocol.MaxShardCount + 1]atomic.Pointer[leaderCache]
 
-	ctx        context.Context
-	cancel     context.CancelFunc
-	startOnce  sync.Once
-	goroutines sync.WaitGroup
+	ctx           context.Context
+	cancel        context.CancelFunc
+	startOnce     sync.Once
+	foreignMapLog sync.Once
+	goroutines    sync.WaitGroup
 
 	urgentRefresh, lazyRefresh chan struct{}
 
@@ -141,6 +142,11 @@ func (r *Router) Install(clusterMap *protocol.ClusterMap) {
 	r.mu.Unlock()
 	if err != nil {
 		r.PromptRefresh()
+	}
+	if previous.IsForeign(clusterMap) {
+		r.foreignMapLog.Do(func() {
+			r.options.Logger.Error("ignoring a cluster map from another genesis: the metadata servers have formed twice", "epoch", clusterMap.Epoch)
+		})
 	}
 }
 

@@ -2,6 +2,7 @@ package metadata_test
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"testing"
 	"time"
@@ -106,7 +107,7 @@ func TestRecoveryTakesTheNewestReplicaOfEachShard(t *testing.T) {
 }
 
 func TestClusterThatFormedAgainReclaimsNothing(t *testing.T) {
-	runSimulation(t, nil, func(_ *testing.T, f *fixture) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		// The storage servers have not confirmed the newest fragments yet, so they keep asking about them.
 		f.putObjects()
 		nodes := f.listMetadataNodes()
@@ -116,7 +117,14 @@ func TestClusterThatFormedAgainReclaimsNothing(t *testing.T) {
 			originalDisks = append(originalDisks, emptied.GetFileSystem())
 			emptied.ReplaceDisk(filesystem.NewMemory())
 		}
+		oldEpoch := f.router.View().Epoch()
 		f.startNodes(nodes...)
+		// The new cluster's epoch passes that of the storage servers' cached maps.
+		newStore := f.NewClient("new-client")
+		for index := range oldEpoch + 10 {
+			require.NoError(t, newStore.CreateBucket(t.Context(), fmt.Sprint("new-", index), client.BucketOptions{}))
+		}
+		require.NoError(t, newStore.Close())
 		time.Sleep(8 * time.Minute)
 
 		powerOffNodes(nodes)
@@ -126,5 +134,6 @@ func TestClusterThatFormedAgainReclaimsNothing(t *testing.T) {
 		f.startNodes(nodes...)
 		f.WaitUntilReady()
 		f.requireContents()
+		require.Len(t, f.refreshView().Buckets(), 1, "a cached map holds records of the other cluster")
 	})
 }
