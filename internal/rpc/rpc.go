@@ -5,11 +5,7 @@ package rpc
 import (
 	"context"
 	"net"
-	"net/netip"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -56,15 +52,4 @@ func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
 func (TCP) Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{Control: disableLoopbackPacing, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 10 * time.Minute}}
 	return config.Listen(context.Background(), "tcp", address)
-}
-
-// disableLoopbackPacing selects Reno, which every Linux kernel has, for a loopback address. If the
-// system's default is BBR, its pacing timers would slow a path that has no congestion to control.
-func disableLoopbackPacing(_, address string, socket syscall.RawConn) error {
-	if parsed, _ := netip.ParseAddrPort(address); !parsed.Addr().IsLoopback() {
-		return nil
-	}
-	return socket.Control(func(fd uintptr) {
-		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // The default also works.
-	})
 }
