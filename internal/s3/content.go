@@ -53,6 +53,9 @@ func (c *call) newContent(source io.Reader, size int64, limit sizeLimit, declare
 	if err := limit.check(size); err != nil {
 		return nil, err
 	}
+	if err := c.admitTransfer(size); err != nil {
+		return nil, err
+	}
 	b := &content{call: c, source: source, size: size, limit: limit, declared: declared, pipeline: digest.Pipeline{Slots: c.pipelineSlots}}
 	b.md5Hash = b.pipeline.Add(md5.New())
 	if declared.algorithm != nil {

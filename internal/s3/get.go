@@ -52,6 +52,9 @@ func (c *call) getObject() error {
 		c.writeHeader(selected.status)
 		return nil
 	}
+	if err := c.admitTransfer(selected.length); err != nil {
+		return err
+	}
 	if err := selectRange(reader, selected.offset, selected.length); err != nil {
 		return err
 	}

@@ -16,7 +16,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/routing"
@@ -47,7 +46,8 @@ type Options struct {
 type gateway struct {
 	Options
 	verifier        *sigv4.Verifier
-	xmlBudget       *semaphore.Weighted
+	transferBudget  *budget
+	xmlBudget       *budget
 	activeCount     atomic.Int64
 	pipelineSlots   chan struct{}
 	requestCount    *prometheus.CounterVec
@@ -64,10 +64,11 @@ func NewHandler(options Options) http.Handler {
 	}
 	metrics := promauto.With(options.Registerer)
 	return &gateway{
-		Options:       options,
-		verifier:      sigv4.NewVerifier(options.Region),
-		xmlBudget:     semaphore.NewWeighted(xmlBudgetBytes),
-		pipelineSlots: make(chan struct{}, maxPipelinedUploads),
+		Options:        options,
+		verifier:       sigv4.NewVerifier(options.Region),
+		transferBudget: newBudget(maxLargeTransfers, "large transfers"),
+		xmlBudget:      newBudget(xmlBudgetBytes, "bytes of large XML bodies"),
+		pipelineSlots:  make(chan struct{}, maxPipelinedUploads),
 		requestCount: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "cpstore_gateway_requests_total",
 			Help: "S3 requests by operation and HTTP status.",
@@ -95,7 +96,7 @@ type call struct {
 	authorization *sigv4.Authorization
 	chunkSigner   sigv4.ChunkSigner
 
-	reservedXMLBytes int64
+	reservations []reservation
 	// status is 0 until the response header is written.
 	status int
 }
@@ -145,7 +146,7 @@ func (c *call) serve() error {
 			return err
 		}
 	}
-	defer c.releaseXMLBudget()
+	defer c.releaseBudgets()
 	return c.operation.handle(c)
 }
 

@@ -17,6 +17,7 @@ const (
 	// maxConnections exceeds maxActiveRequests, so that an overload is answered with SlowDown, not with a reset.
 	maxConnections    = 2 * maxActiveRequests
 	maxHeaderBytes    = 32 << 10
+	maxHeaderLines    = 300
 	headerTimeout     = 10 * time.Second
 	keepAliveTimeout  = 2 * time.Minute
 	bodyIdleTimeout   = time.Minute
@@ -45,10 +46,14 @@ const (
 	maxXMLSegmentBytes = 8 << 10
 )
 
-// The requests with XML bodies above maxSmallXMLBytes share xmlBudgetBytes, for which each waits up to xmlBudgetTimeout.
+// Limits that a gateway's requests share. A request waits up to admissionTimeout for room.
 const (
+	// maxLargeTransfers counts bodies above maxSmallTransferBytes. A stalled one holds up to 2.5 MiB.
+	maxLargeTransfers     = 2048
+	maxSmallTransferBytes = 256 << 10
+	// xmlBudgetBytes is the total size of the XML bodies above maxSmallXMLBytes.
 	xmlBudgetBytes   = 32 << 20
-	xmlBudgetTimeout = 10 * time.Second
+	admissionTimeout = 10 * time.Second
 )
 
 // maxPipelinedUploads bounds the uploads whose hashes run concurrently with the

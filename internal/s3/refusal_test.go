@@ -74,6 +74,26 @@ func TestRefusesInputPastLimits(t *testing.T) {
 	})
 }
 
+func TestLargeTransfersAreLimited(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		small, large := generateBytes(256<<10), generateBytes(256<<10+1)
+		f.put("/runs/large", large)
+		var stalled *rawConnection
+		for range 2048 {
+			stalled = f.dial().sendHeader("PUT /runs/stalled", "Content-Length: "+strconv.Itoa(len(large)), "Expect: 100-continue")
+			stalled.receive().requireStatus(http.StatusContinue)
+		}
+		f.send("GET /runs/large", nil).requireError(http.StatusServiceUnavailable, "SlowDown")
+		f.send("PUT /runs/copy", nil, "X-Amz-Copy-Source: runs/large").requireError(http.StatusServiceUnavailable, "SlowDown")
+		f.put("/runs/small", small)
+		f.requireContent("/runs/small", small)
+
+		// A request that is waiting is admitted when another ends.
+		time.AfterFunc(5*time.Second, func() { stalled.Close() })
+		f.requireContent("/runs/large", large)
+	})
+}
+
 func TestLargeXMLBodiesShareBudget(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		formatDeletion := func(keyCount int) []byte {

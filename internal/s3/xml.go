@@ -2,7 +2,6 @@ package s3
 
 import (
 	"bytes"
-	"context"
 	"encoding/xml"
 	"fmt"
 	"io"
@@ -91,7 +90,7 @@ func (c *call) readDocument(declared checksum, limitBytes int64) ([]byte, error)
 		return nil, err
 	}
 	defer body.close()
-	if err := c.reserveXMLBudget(body); err != nil {
+	if err := c.admitDocument(body); err != nil {
 		return nil, err
 	}
 	encoded, err := io.ReadAll(body)
@@ -100,30 +99,6 @@ func (c *call) readDocument(declared checksum, limitBytes int64) ([]byte, error)
 	}
 	_, err = body.verify()
 	return encoded, err
-}
-
-// reserveXMLBudget charges a large body to the gateway's budget until the request ends.
-func (c *call) reserveXMLBudget(body *content) error {
-	size := body.size
-	if size == unknownSize {
-		size = body.limit.bytes
-	}
-	if size <= maxSmallXMLBytes {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(c.ctx, xmlBudgetTimeout)
-	defer cancel()
-	if c.xmlBudget.Acquire(ctx, size) != nil {
-		return apierror.SlowDown.Errorf("other requests' XML bodies have filled the gateway's limit of %d bytes", xmlBudgetBytes)
-	}
-	c.reservedXMLBytes += size
-	return nil
-}
-
-func (c *call) releaseXMLBudget() {
-	if c.reservedXMLBytes > 0 {
-		c.xmlBudget.Release(c.reservedXMLBytes)
-	}
 }
 
 // readXML decodes the request body, which any checksum header describes.

@@ -117,11 +117,13 @@ func (c *connection) awaitRequest(timeout time.Duration) bool {
 func (c *connection) serveRequest() bool {
 	limits := &c.server.limits
 	c.source.setLimits(0, time.Now().Add(limits.HeaderTimeout), limits.MaxHeaderBytes)
+	buffered, _ := c.reader.Peek(c.reader.Buffered())
+	c.source.limitLines(limits.MaxHeaderLines, buffered)
 	request, err := http.ReadRequest(c.reader)
 	if err != nil {
 		// The parser's errors are not sent or logged: they quote header lines, which may hold credentials.
 		if c.source.remainingBytes == 0 {
-			c.refuseRequest(http.StatusRequestHeaderFieldsTooLarge, fmt.Sprintf("the limit is %d bytes", limits.MaxHeaderBytes))
+			c.refuseRequest(http.StatusRequestHeaderFieldsTooLarge, fmt.Sprintf("the limit is %d bytes and %d lines", limits.MaxHeaderBytes, limits.MaxHeaderLines))
 		} else if c.source.err == nil {
 			c.refuseRequest(http.StatusBadRequest, "the request line, a header or the body's framing is malformed")
 		}
@@ -189,34 +191,4 @@ func (c *connection) lingerBeforeClose() {
 	}
 	_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
 	_, _ = io.Copy(io.Discard, c.socket)
-}
-
-// limitedSource sets the deadline only when a read reaches the stream, so a request that arrives in one piece costs one.
-type limitedSource struct {
-	stream net.Conn
-	// timeout applies to each read, and deadline to all. Without either, the stream keeps its own deadline.
-	timeout        time.Duration
-	deadline       time.Time
-	remainingBytes int
-	// err is the stream's last result.
-	err error
-}
-
-func (s *limitedSource) setLimits(timeout time.Duration, deadline time.Time, byteCount int) {
-	s.timeout, s.deadline, s.remainingBytes, s.err = timeout, deadline, byteCount, nil
-}
-
-func (s *limitedSource) Read(destination []byte) (count int, err error) {
-	if s.remainingBytes == 0 {
-		return 0, io.ErrUnexpectedEOF
-	}
-	if s.timeout > 0 {
-		s.deadline = time.Now().Add(s.timeout)
-	}
-	if !s.deadline.IsZero() {
-		_ = s.stream.SetReadDeadline(s.deadline) // It fails only if the read does.
-	}
-	count, s.err = s.stream.Read(destination[:min(len(destination), s.remainingBytes)])
-	s.remainingBytes -= count
-	return count, s.err
 }

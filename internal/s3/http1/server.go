@@ -23,8 +23,8 @@ const (
 type Limits struct {
 	// MaxConnections is the number past which new connections are closed at once.
 	MaxConnections int
-	// MaxHeaderBytes may be exceeded by one read buffer of 4 KiB.
-	MaxHeaderBytes int
+	// MaxHeaderBytes and MaxHeaderLines may be exceeded by one read of 4 KiB. A parsed line takes about 100 bytes.
+	MaxHeaderBytes, MaxHeaderLines int
 	// HeaderTimeout limits the TLS handshake, the wait for the first request, and each header from its first byte.
 	HeaderTimeout time.Duration
 	// IdleTimeout limits the wait for a later request.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -22,7 +23,7 @@ import (
 const address = "server:80"
 
 var testLimits = Limits{
-	MaxConnections: 2, MaxHeaderBytes: 8 << 10,
+	MaxConnections: 2, MaxHeaderBytes: 8 << 10, MaxHeaderLines: 100,
 	HeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, ReadTimeout: time.Minute, WriteTimeout: time.Minute,
 }
 
@@ -127,7 +128,7 @@ func (c *testConnection) requireClosed() {
 
 func TestPipelinedRequestsKeepTheirBoundaries(t *testing.T) {
 	runWithServer(t, func(f *fixture) {
-		embedded, large := formatRequest("/", "embedded"), strings.Repeat("abc", maxCoalescedBytes)
+		embedded, large := formatRequest("/", "embedded"), strings.Repeat("ab\n", maxCoalescedBytes)
 		c := f.dial().send(formatRequest("/slow", "first") + "\r\n" + formatRequest("/unread", embedded) +
 			"PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n1\r\nc\r\n0\r\n\r\n" + formatRequest("/slow", ""))
 		for _, expected := range []string{"first", "", "abc", ""} {
@@ -148,21 +149,22 @@ func TestRefusedRequestClosesItsConnection(t *testing.T) {
 	runWithServer(t, func(f *fixture) {
 		const chunked = "PUT / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: "
 		for request, status := range map[string]int{
-			"nonsense\r\n\r\n":                                     http.StatusBadRequest,
-			"GET / HTTP/1.1\r\n\r\n":                               http.StatusBadRequest,
-			formatRequest("/", "", "Host: b"):                      http.StatusBadRequest,
-			formatRequest("/", "a", "Content-Length: 2"):           http.StatusBadRequest,
-			formatRequest("/", "", "Transfer-Encoding : chunked"):  http.StatusBadRequest,
-			formatRequest("/", "", "Name: a\x00b"):                 http.StatusBadRequest,
-			formatRequest("/", "", "Na\tme: a"):                    http.StatusBadRequest,
-			chunked + "gzip\r\n\r\n":                               http.StatusBadRequest,
-			chunked + "chunked\r\n\r\nzz\r\n":                      http.StatusUnprocessableEntity,
-			formatRequest("/", "", "Expect: other"):                http.StatusExpectationFailed,
-			formatRequest("/"+strings.Repeat("a", 16<<10), ""):     http.StatusRequestHeaderFieldsTooLarge,
-			"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n":                     http.StatusHTTPVersionNotSupported,
-			"GET / HTTP/1.0\r\nConnection: keep-alive\r\n\r\n":     http.StatusOK,
-			formatRequest("/unread", strings.Repeat("a", 300<<10)): http.StatusOK,
-			formatRequest("/unread", "a", "Expect: 100-continue"):  http.StatusOK,
+			"nonsense\r\n\r\n":                                             http.StatusBadRequest,
+			"GET / HTTP/1.1\r\n\r\n":                                       http.StatusBadRequest,
+			formatRequest("/", "", "Host: b"):                              http.StatusBadRequest,
+			formatRequest("/", "a", "Content-Length: 2"):                   http.StatusBadRequest,
+			formatRequest("/", "", "Transfer-Encoding : chunked"):          http.StatusBadRequest,
+			formatRequest("/", "", "Name: a\x00b"):                         http.StatusBadRequest,
+			formatRequest("/", "", "Na\tme: a"):                            http.StatusBadRequest,
+			chunked + "gzip\r\n\r\n":                                       http.StatusBadRequest,
+			chunked + "chunked\r\n\r\nzz\r\n":                              http.StatusUnprocessableEntity,
+			formatRequest("/", "", "Expect: other"):                        http.StatusExpectationFailed,
+			formatRequest("/"+strings.Repeat("a", 16<<10), ""):             http.StatusRequestHeaderFieldsTooLarge,
+			formatRequest("/", "", slices.Repeat([]string{"a:"}, 1500)...): http.StatusRequestHeaderFieldsTooLarge,
+			"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n":                             http.StatusHTTPVersionNotSupported,
+			"GET / HTTP/1.0\r\nConnection: keep-alive\r\n\r\n":             http.StatusOK,
+			formatRequest("/unread", strings.Repeat("a", 300<<10)):         http.StatusOK,
+			formatRequest("/unread", "a", "Expect: 100-continue"):          http.StatusOK,
 		} {
 			c := f.dial().send(request + formatRequest("/", "unanswered"))
 			c.requireStatus(status)
