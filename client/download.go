@@ -134,6 +134,5 @@ func (c *Client) downloadFile(ctx context.Context, bucket, key string, root *os.
 	if err != nil {
 		return err
 	}
-	_, err = reader.WriteTo(progressWriter{output, addBytes})
-	return cmp.Or(err, output.Close())
+	return cmp.Or(copyToFile(output, reader, addBytes), output.Close())
 }

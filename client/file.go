@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,10 +12,14 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
 )
 
 // modificationTimeResolution exceeds the interval at which Linux advances file timestamps.
 const modificationTimeResolution = 20 * time.Millisecond
+
+// backgroundSyncBytes is the least that is written to a file between two background syncs.
+const backgroundSyncBytes = 64 << 20
 
 // fileSource fails at the end of a regular file whose size or modification time has changed since it was opened.
 type fileSource struct {
@@ -109,10 +114,25 @@ func writeFile(path string, reader *Reader, progress func(int64)) error {
 		return err
 	}
 	defer func() { _ = file.Cleanup() }()
-	if _, err := reader.WriteTo(progressWriter{file, progress}); err != nil {
+	if err := copyToFile(file.File, reader, progress); err != nil {
 		return err
 	}
 	return file.CloseAtomicallyReplace()
+}
+
+// copyToFile overlaps the device's writes with the transfer, so that the caller's final sync has little left to do.
+func copyToFile(file *os.File, reader *Reader, progress func(int64)) error {
+	var syncs errgroup.Group
+	syncs.SetLimit(1)
+	var unsyncedBytes int64
+	_, err := reader.WriteTo(progressWriter{file, func(byteCount int64) {
+		if unsyncedBytes += byteCount; unsyncedBytes >= backgroundSyncBytes && syncs.TryGo(file.Sync) {
+			unsyncedBytes = 0
+		}
+		reportProgress(progress, int(byteCount))
+	}})
+	// Linux reports a write-back error only once, so a later sync would succeed.
+	return cmp.Or(err, syncs.Wait())
 }
 
 type progressWriter struct {
