@@ -14,7 +14,7 @@ echo "commit $(git describe --always --dirty --exclude '*'); reports and logs ar
 cd "$OUTPUT_DIRECTORY"
 
 run_local() {
-	GOMAXPROCS=3 GOGC=200 ./cpfault local --seed "$1" --duration "$DURATION" --dir "local-$1" ${FAULTS:+--faults "$FAULTS"} \
+	GOMAXPROCS=2 GOGC=200 ./cpfault local --seed "$1" --workers 96 --duration "$DURATION" --dir "local-$1" ${FAULTS:+--faults "$FAULTS"} \
 		--base-port $((BASE_PORT + 100 * JOB_INDEX)) >"local-$1.json" 2>"local-$1.log" || { echo "FAILED: local-$1.log"; return 1; }
 }
 
