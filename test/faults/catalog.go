@@ -244,7 +244,7 @@ func (f *fault) planDrain() {
 		defer cancel()
 		view, err := f.router.Refresh(ctx)
 		if err != nil {
-			return nil //nolint:nilerr // Another fault may keep the control group from answering.
+			return nil // Another fault may keep the control group from answering.
 		}
 		for _, disk := range view.Disks() {
 			if view.Node(disk.NodeId).GetName() == target.Name {

@@ -31,6 +31,8 @@ type key struct {
 	mutex      sync.Mutex
 	operations []history.Operation
 	usedSizes  map[int64]bool
+	// isSettledByID tells for each write ID whether its complete outcome is known.
+	isSettledByID map[client.WriteID]bool
 	// newest is the first reply with the highest version.
 	newest history.Operation
 }
@@ -49,6 +51,21 @@ func (k *key) reserveSize(size int64) int64 {
 // getContent derives a put's bytes from its write ID, so a reader can verify any range.
 func (k *key) getContent(writeID client.WriteID, size int64) payload.Value {
 	return payload.Value{KeyHash: xxh3.HashString(k.name), Seed: xxh3.Hash(writeID[:]), Size: size}
+}
+
+// trackWrite notes a reply about a write ID, and reports whether it is the first.
+func (k *key) trackWrite(operation history.Operation) (isFirst bool) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	wasSettled, isTracked := k.isSettledByID[operation.WriteID]
+	k.isSettledByID[operation.WriteID] = wasSettled || hasCompleteOutcome(operation)
+	return !isTracked
+}
+
+func (k *key) isSettled(writeID client.WriteID) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.isSettledByID[writeID]
 }
 
 func (k *key) getOperations() []history.Operation {
@@ -82,7 +99,9 @@ func (s *keySpace) newGroupLocked(random *rand.Rand) *group {
 	s.groupCount++
 	created := &group{prefix: fmt.Sprintf("%s%07d/", s.prefix, s.groupCount), remainingCallCount: 16 << random.IntN(8)}
 	for index := range created.keys {
-		created.keys[index] = &key{name: fmt.Sprintf("%sk%d", created.prefix, index), group: created, usedSizes: map[int64]bool{}}
+		created.keys[index] = &key{
+			name: fmt.Sprintf("%sk%d", created.prefix, index), group: created, usedSizes: map[int64]bool{}, isSettledByID: map[client.WriteID]bool{},
+		}
 	}
 	return created
 }
@@ -133,13 +152,8 @@ func (s *keySpace) addColdGroup(added *group) {
 	s.coldGroups = append(s.coldGroups, added)
 }
 
-// acquireGroups adds a user to every group.
-func (s *keySpace) acquireGroups() []*group {
+func (s *keySpace) listGroups() []*group {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	groups := slices.DeleteFunc(slices.Concat(s.coldGroups, s.hotGroups[:]), func(listed *group) bool { return listed == nil })
-	for _, acquired := range groups {
-		acquired.userCount.Add(1)
-	}
-	return groups
+	return slices.DeleteFunc(slices.Concat(s.coldGroups, s.hotGroups[:]), func(listed *group) bool { return listed == nil })
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -20,19 +21,19 @@ const (
 	finalConcurrency = 16
 )
 
-// settleKey resolves each write ID from before cutoff that lacks a complete outcome, and again a share of the others.
-func (w *Workload) settleKey(ctx context.Context, target nativeStore, k *key, cutoff time.Time, repeatedShare float64) error {
-	isSettledByID := map[client.WriteID]bool{}
-	for _, operation := range k.getOperations() {
-		if operation.Kind == history.Put || operation.Kind == history.Delete || operation.Kind == history.Resolve {
-			isComplete := operation.Result.IsDefinite() && (operation.Result != history.PreconditionFailed || operation.HasPreviousVersion)
-			if wasSettled, isListed := isSettledByID[operation.WriteID]; isListed || operation.CallUnixMs <= cutoff.UnixMilli() {
-				isSettledByID[operation.WriteID] = wasSettled || isComplete
-			}
-		}
-	}
+// hasCompleteOutcome reports whether a reply tells the checker all that it needs about a write ID.
+func hasCompleteOutcome(operation history.Operation) bool {
+	return operation.Result == history.Committed || operation.Result == history.Aborted ||
+		operation.Result == history.PreconditionFailed && operation.HasPreviousVersion
+}
+
+// settleKey resolves each write ID that lacks a complete outcome, and again a sample of the others.
+func (w *Workload) settleKey(ctx context.Context, random *rand.Rand, target nativeStore, k *key) error {
+	k.mutex.Lock()
+	isSettledByID := maps.Clone(k.isSettledByID)
+	k.mutex.Unlock()
 	for writeID, isSettled := range isSettledByID {
-		if isSettled && rand.Float64() >= repeatedShare {
+		if isSettled && random.IntN(16) != 0 {
 			continue
 		}
 		if err := w.resolveWrite(ctx, target, k, writeID); err != nil && (!isSettled || !errors.Is(err, client.ErrWriteIDExpired)) {
@@ -42,25 +43,23 @@ func (w *Workload) settleKey(ctx context.Context, target nativeStore, k *key, cu
 	return nil
 }
 
-// settleOldWrites resolves the writes in doubt before write_id_retention forgets their outcomes.
-func (w *Workload) settleOldWrites(random *rand.Rand) {
-	for interval := w.options.Settings.WriteIDRetention.Duration / 16; w.sleep(interval); {
-		var calls errgroup.Group
-		calls.SetLimit(finalConcurrency)
-		for _, used := range w.keys.acquireGroups() {
-			caller := w.pickSession(random)
-			calls.Go(func() error {
-				defer used.userCount.Add(-1)
-				ctx, cancel := context.WithTimeout(caller.ctx, interval/4)
-				defer cancel()
-				for _, k := range used.keys {
-					_ = w.settleKey(ctx, caller.native, k, time.Now().Add(-interval), 0) // The next pass repeats it.
-				}
-				return nil
-			})
-		}
-		_ = calls.Wait()
+// settleBeforeExpiry resolves a write in the background if its outcome could be forgotten before the key retires.
+func (w *Workload) settleBeforeExpiry(k *key, writeID client.WriteID) {
+	retention := w.options.Settings.WriteIDRetention.Duration
+	if retention > time.Hour {
+		return
 	}
+	k.group.userCount.Add(1)
+	w.goroutines.Go(func() {
+		defer k.group.userCount.Add(-1)
+		deadline := time.Now().Add(retention)
+		for w.sleep(retention / 16); !k.isSettled(writeID) && time.Now().Before(deadline); time.Sleep(rand.N(time.Second)) {
+			caller := w.sessions[rand.IntN(len(w.sessions))].Load()
+			ctx, cancel := context.WithTimeout(caller.ctx, longTimeout)
+			_ = w.resolveWrite(ctx, caller.native, k, writeID) // The loop repeats it.
+			cancel()
+		}
+	})
 }
 
 // verifyGroup settles the writes of a group that nobody else uses, and reads its objects. It returns their keys.
@@ -69,7 +68,7 @@ func (w *Workload) verifyGroup(random *rand.Rand, verified *group) (presentKeys 
 	for _, k := range verified.keys {
 		ctx, cancel := context.WithTimeout(caller.ctx, longTimeout)
 		isFound := false
-		if err = w.settleKey(ctx, caller.native, k, time.Now(), 1.0/16); err == nil {
+		if err = w.settleKey(ctx, random, caller.native, k); err == nil {
 			isFound, err = w.readObject(ctx, caller.native, k, nil)
 		}
 		if cancel(); err != nil {
@@ -105,7 +104,7 @@ func (w *Workload) retireGroup(random *rand.Rand, retired *group) error {
 func (w *Workload) finishGroups(finish func(*rand.Rand, *group) error) {
 	var calls errgroup.Group
 	calls.SetLimit(finalConcurrency)
-	for index, remaining := range w.keys.acquireGroups() {
+	for index, remaining := range w.keys.listGroups() {
 		calls.Go(func() error {
 			random, start := rand.New(rand.NewPCG(w.options.Seed, uint64(index))), time.Now()
 			err := finish(random, remaining)
@@ -141,6 +140,7 @@ func (w *Workload) VerifyObjects() int64 {
 // RetireObjects deletes every remaining object and upload, and checks the remaining histories. It requires Stop.
 func (w *Workload) RetireObjects() {
 	w.finishGroups(w.retireGroup)
+	w.goroutines.Wait()
 	if err := w.abortUploads(w.sessions[0].Load()); err != nil {
 		w.AddViolation(history.Progress, "abort the unfinished uploads: %v", err)
 	}

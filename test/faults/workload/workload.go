@@ -78,7 +78,6 @@ func Start(options Options) (*Workload, error) {
 	for index := range options.WorkerCount {
 		w.goroutines.Go(func() { w.runWorker(rand.New(rand.NewPCG(options.Seed, uint64(index)+1))) })
 	}
-	w.goroutines.Go(func() { w.settleOldWrites(rand.New(rand.NewPCG(options.Seed, 0))) })
 	return w, nil
 }
 

@@ -178,8 +178,15 @@ func (w *Workload) recordWrite(k *key, variant string, operation history.Operati
 		operation.Result = history.Unknown
 		w.AddViolation(history.Contract, "%s of %s: %v", variant, k.name, err)
 	}
-	w.recordCall(k, variant, operation, err)
+	w.recordWriteCall(k, variant, operation, err)
 	return operation.Result
+}
+
+func (w *Workload) recordWriteCall(k *key, variant string, operation history.Operation, err error) {
+	w.recordCall(k, variant, operation, err)
+	if k.trackWrite(operation) && !hasCompleteOutcome(operation) {
+		w.settleBeforeExpiry(k, operation.WriteID)
+	}
 }
 
 func (w *Workload) tryResolve(random *rand.Rand, request write) {
@@ -202,7 +209,7 @@ func (w *Workload) resolveWrite(ctx context.Context, target nativeStore, k *key,
 	} else if err == nil || !isAnyOf(err, client.ErrOutcomeUnknown, client.ErrWriteIDExpired, client.ErrClosed) && !isClockRefusal(err) {
 		w.AddViolation(history.Contract, "resolve of %s returned the outcome %s and the error %v", k.name, outcome.Kind, err)
 	}
-	w.recordCall(k, "resolve", operation, err)
+	w.recordWriteCall(k, "resolve", operation, err)
 	return err
 }
 
