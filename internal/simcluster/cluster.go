@@ -3,6 +3,7 @@
 package simcluster
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -39,6 +40,10 @@ type Options struct {
 	TLS                                       bool
 	// ConfigureServer, if set, may change each server, for example its rack or its disks.
 	ConfigureServer func(*config.Server)
+	// ConfigureSecrets, if set, may change the cluster's identity.
+	ConfigureSecrets func(*inventory.Secrets)
+	// FileSystems holds the initial file systems by node name. Other nodes start with an empty one.
+	FileSystems map[string]*filesystem.Memory
 	// ConfigureEnvironment, if set, may wrap a node's network, file system and clock at each start.
 	ConfigureEnvironment func(name string, environment *node.Environment)
 }
@@ -77,6 +82,9 @@ func Start(t testing.TB, configure func(*Options)) *Cluster {
 	var err error
 	c.secrets, err = inventory.NewSecrets(c.inventory)
 	require.NoError(t, err)
+	if options.ConfigureSecrets != nil {
+		options.ConfigureSecrets(c.secrets)
+	}
 	t.Cleanup(func() {
 		for _, simulated := range c.ListNodes("") {
 			simulated.Kill()
@@ -118,7 +126,7 @@ func (c *Cluster) startNewNodes() {
 	require.NoError(c.t, err)
 	c.adminConfig = deployment.Client
 	for _, nodeConfig := range deployment.Nodes[len(c.nodes):] {
-		simulated := &Node{Config: nodeConfig, cluster: c, fileSystem: filesystem.NewMemory()}
+		simulated := &Node{Config: nodeConfig, cluster: c, fileSystem: cmp.Or(c.options.FileSystems[nodeConfig.Name], filesystem.NewMemory())}
 		c.nodes = append(c.nodes, simulated)
 		require.NoError(c.t, simulated.Start())
 	}
