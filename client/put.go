@@ -51,7 +51,7 @@ func (c *Client) Put(ctx context.Context, bucket, key string, source io.Reader, 
 	}
 	for stageCount := 1; ; stageCount++ {
 		var info ObjectInfo
-		staged, err := c.Stage(ctx, bucket, key, source, options)
+		staged, err := (&StagedObject{client: c, options: options, mayProbe: true}).stage(ctx, bucket, key, source)
 		if err == nil {
 			info, err = staged.Commit(ctx, CommitOptions{})
 		}
@@ -80,6 +80,8 @@ type StagedObject struct {
 	write    *protocol.Write
 	size     int64
 	checksum Checksum
+	// mayProbe is set if the commit follows at once, so that its condition may be evaluated early.
+	mayProbe bool
 
 	// The content is one of these three.
 	inlineData []byte
@@ -95,13 +97,18 @@ type StagedObject struct {
 
 // Stage is the first half of Put: it makes the source durable, but not visible.
 func (c *Client) Stage(ctx context.Context, bucket, key string, source io.Reader, options PutOptions) (*StagedObject, error) {
-	staged := &StagedObject{client: c, options: options}
-	if err := staged.stageSource(ctx, bucket, key, source); err != nil {
-		return nil, wrapError("put", bucket, key, staged.convertExpiry(ctx, err))
+	return (&StagedObject{client: c, options: options}).stage(ctx, bucket, key, source)
+}
+
+func (s *StagedObject) stage(ctx context.Context, bucket, key string, source io.Reader) (*StagedObject, error) {
+	if err := s.stageSource(ctx, bucket, key, source); err != nil {
+		return nil, wrapError("put", bucket, key, s.convertExpiry(ctx, err))
 	}
 	// A generated write ID is issued only now, so that a long upload does not age it.
-	staged.write = c.newWrite(options.Identity)
-	return staged, nil
+	if s.write == nil {
+		s.write = s.client.newWrite(s.options.Identity)
+	}
+	return s, nil
 }
 
 func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, source io.Reader) (err error) {
@@ -129,6 +136,8 @@ func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, sour
 	s.size, s.checksum = int64(len(data.Bytes)), xxh3.Hash128(data.Bytes).Bytes()
 	if len(data.Bytes) <= int(reader.settings.InlineLimitBytes) {
 		s.inlineData = append(s.inlineData, data.Bytes...)
+	} else if err := s.probeCondition(ctx); err != nil {
+		return err
 	} else if s.stripe, err = s.client.stageStripe(ctx, s.target, data.Bytes); err != nil {
 		return err
 	}

@@ -45,6 +45,20 @@ func (s *Stripe) Validate() error {
 	return nil
 }
 
+// IsMet evaluates c, which may be nil, against a key's current version, which is nil for an absent key.
+func (c *Condition) IsMet(current *Object) bool {
+	switch {
+	case c == nil:
+		return true
+	case current == nil:
+		return !c.IfExists && c.IfVersion == 0 && c.IfEtag == ""
+	}
+	return !c.IfAbsent &&
+		(c.IfVersion == 0 || c.IfVersion == current.Version) &&
+		(c.IfEtag == "" || c.IfEtag == current.ComputeETag()) &&
+		(c.IfNotEtag == "" || c.IfNotEtag != current.ComputeETag())
+}
+
 // ComputeETag returns the stored ETag or, for a natively written object, one
 // with a suffix that stops S3 tools from comparing it with an MD5.
 func (o *Object) ComputeETag() string {

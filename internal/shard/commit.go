@@ -13,19 +13,6 @@ func isProbe(commit *protocol.Commit) bool {
 	return commit.Object.Size > 0 && commit.Stripe == nil && len(commit.UploadId) == 0 && len(commit.InlineData) == 0
 }
 
-func isConditionMet(condition *protocol.Condition, current *protocol.Object) bool {
-	switch {
-	case condition == nil:
-		return true
-	case current == nil:
-		return !condition.IfExists && condition.IfVersion == 0 && condition.IfEtag == ""
-	}
-	return !condition.IfAbsent &&
-		(condition.IfVersion == 0 || condition.IfVersion == current.Version) &&
-		(condition.IfEtag == "" || condition.IfEtag == current.ComputeETag()) &&
-		(condition.IfNotEtag == "" || condition.IfNotEtag != current.ComputeETag())
-}
-
 // getVersion returns the current version of a key, or nil.
 func (r *reader) getVersion(bucketID uint32, key string) *row.Version {
 	version := &row.Version{}
@@ -50,7 +37,7 @@ func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
 	}
 	previous := t.getVersion(t.command.BucketId, t.command.Key)
 	switch {
-	case !isConditionMet(commit.Condition, previous.GetObject()) || t.violatesWriteOnce(previous):
+	case !commit.Condition.IsMet(previous.GetObject()) || t.violatesWriteOnce(previous):
 		t.recordOutcome(write, fingerprint, newFailedOutcome(previous))
 		t.releaseStagedContent(commit)
 	case isProbe(commit):
@@ -121,7 +108,7 @@ func (t *transaction) applyDelete(deletion *protocol.Delete) *protocol.Error {
 		return err
 	}
 	previous := t.getVersion(t.command.BucketId, t.command.Key)
-	if !isConditionMet(deletion.Condition, previous.GetObject()) {
+	if !deletion.Condition.IsMet(previous.GetObject()) {
 		t.recordOutcome(write, fingerprint, newFailedOutcome(previous))
 		return nil
 	}

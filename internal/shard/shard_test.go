@@ -30,11 +30,11 @@ func TestWriteIDConflicts(t *testing.T) {
 
 func TestETagConditions(t *testing.T) {
 	current := &protocol.Object{Etag: "a"}
-	require.True(t, isConditionMet(&protocol.Condition{IfEtag: "a", IfNotEtag: "b"}, current))
-	require.False(t, isConditionMet(&protocol.Condition{IfEtag: "b"}, current))
-	require.False(t, isConditionMet(&protocol.Condition{IfNotEtag: "a"}, current))
-	require.False(t, isConditionMet(&protocol.Condition{IfEtag: "a"}, nil))
-	require.True(t, isConditionMet(&protocol.Condition{IfNotEtag: "a"}, nil))
+	require.True(t, (&protocol.Condition{IfEtag: "a", IfNotEtag: "b"}).IsMet(current))
+	require.False(t, (&protocol.Condition{IfEtag: "b"}).IsMet(current))
+	require.False(t, (&protocol.Condition{IfNotEtag: "a"}).IsMet(current))
+	require.False(t, (&protocol.Condition{IfEtag: "a"}).IsMet(nil))
+	require.True(t, (&protocol.Condition{IfNotEtag: "a"}).IsMet(nil))
 }
 
 func TestRetryWithLaterIssueTimeExtendsUUIDv8Outcome(t *testing.T) {

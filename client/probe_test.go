@@ -1,0 +1,42 @@
+package client_test
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+)
+
+func TestStaleConditionIsRejectedBeforeStaging(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		data := generateData(1 << 20)
+		putIfAbsent := func(writeID client.WriteID) (info client.ObjectInfo, stagedBytes int64, err error) {
+			info, err = f.store.Put(f.ctx, bucket, "key", bytes.NewReader(data), client.PutOptions{
+				Identity: client.Identity{WriteID: writeID}, Condition: client.Condition{IfAbsent: true},
+				Progress: func(byteCount int64) { stagedBytes += byteCount },
+			})
+			return info, stagedBytes, err
+		}
+		winnerID, loserID := f.store.NewWriteID(), f.store.NewWriteID()
+		winner, _, err := putIfAbsent(winnerID)
+		require.NoError(t, err)
+		retried, _, err := putIfAbsent(winnerID)
+		require.NoError(t, err)
+		require.Equal(t, winner, retried)
+
+		_, stagedBytes, err := putIfAbsent(loserID)
+		require.ErrorIs(t, err, client.ErrPreconditionFailed)
+		require.Zero(t, stagedBytes)
+		failure, _ := errors.AsType[*client.Error](err)
+		require.Equal(t, []any{loserID, winner.Version}, []any{failure.WriteID, failure.CurrentVersion})
+
+		_, err = f.store.Delete(f.ctx, bucket, "key", client.DeleteOptions{})
+		require.NoError(t, err)
+		_, _, err = putIfAbsent(loserID)
+		require.ErrorIs(t, err, client.ErrPreconditionFailed)
+		f.requireAbsent("key")
+	})
+}
