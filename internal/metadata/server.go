@@ -26,7 +26,7 @@ import (
 
 // The largest sizes that Options.CacheBytes selects.
 const (
-	maxMemTableBytes = 64 << 20
+	maxMemTableBytes = 256 << 20
 	maxSegmentBytes  = 4 << 20
 )
 

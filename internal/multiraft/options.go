@@ -63,7 +63,7 @@ const DefaultBlockCacheBytes = 1 << 30
 // Sizes are the memory and disk budgets of a host. A zero field selects its default.
 type Sizes struct {
 	BlockCacheBytes int64 // allocated on demand
-	MemTableBytes   int64 // default 64 MiB
+	MemTableBytes   int64 // default 256 MiB, reached only under heavy writes
 	SegmentBytes    int64 // default 4 MiB
 	// MaxLogBytes bounds the log that is retained for a replica that is down; default 1 GiB.
 	// One that is catching up gets four times as much, plus twice the size of its snapshot.
@@ -99,7 +99,7 @@ type Options struct {
 func (o *Options) setDefaults() {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.Sizes.BlockCacheBytes = cmp.Or(o.Sizes.BlockCacheBytes, DefaultBlockCacheBytes)
-	o.Sizes.MemTableBytes = cmp.Or(o.Sizes.MemTableBytes, 64<<20)
+	o.Sizes.MemTableBytes = cmp.Or(o.Sizes.MemTableBytes, 256<<20)
 	o.Sizes.SegmentBytes = cmp.Or(o.Sizes.SegmentBytes, 4<<20)
 	o.Sizes.MaxLogBytes = cmp.Or(o.Sizes.MaxLogBytes, 1<<30)
 	if o.AllowsFollowerLag == nil {

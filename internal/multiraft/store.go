@@ -143,7 +143,7 @@ func (h *Host) makeDatabaseOptions() *pebble.Options {
 		CacheSize:                   sizes.BlockCacheBytes + 2*sizes.MemTableBytes,
 		MemTableSize:                uint64(sizes.MemTableBytes),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               8 * sizes.MemTableBytes,
 		MaxOpenFiles:                8192,
@@ -170,7 +170,10 @@ func (h *Host) makeDatabaseOptions() *pebble.Options {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 		options.Levels[level].IndexBlockSize = 64 << 10
 	}
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	// The upper levels hold few bytes and are rewritten often, so only the last is compressed.
+	compression, lastLevel := pebble.DBCompressionNone, len(options.Levels)-1
+	compression.Levels[lastLevel] = pebble.DBCompressionFastest.Levels[lastLevel]
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
 	options.EnsureDefaults()
 	return options
 }
