@@ -1,8 +1,8 @@
 package rpc
 
 import (
+	"errors"
 	"io"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,7 +32,7 @@ func (s *socket) sendFileNow(payload *FileRange) (err error) {
 		var count int
 		count, err = unix.Sendfile(int(fd), payload.Descriptor, &payload.Offset, int(payload.Length))
 		switch {
-		case err == syscall.EAGAIN || err == syscall.EINTR:
+		case errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR):
 			err = nil
 		case err == nil && count == 0:
 			err = io.ErrUnexpectedEOF
