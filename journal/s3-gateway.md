@@ -7,7 +7,7 @@ Measurements are from a 32-core AMD EPYC VM that other builds and tests were loa
 
 The gateway has to control each request up to its commit: verify checksums between staging and
 commit, pass the condition into the commit, and choose the write ID. Existing Go S3 front ends put
-a storage interface in that place. So the gateway is written on net/http, and owns signature and
+a storage interface in that place. So the gateway is an `http.Handler`, and owns signature and
 chunk parsing. Both are fuzzed, and compared with the AWS SDK's signer and with the published
 chunk examples.
 
@@ -21,6 +21,11 @@ The cost showed on the first run with real clients. AWS CLI 2.36 sends
 `x-amz-object-annotation-directive` with every CopyObject, so every copy failed. It is harmless
 where no object has annotations, and is now listed. A future SDK default can break the same way; the
 error names the header, and the fix is one line.
+
+A review considered ignoring unknown `x-amz-*` headers on reads only, and kept the rule. Reads have
+such headers too (`x-amz-expected-bucket-owner`, customer-provided keys), and the one observed
+break was a write. Headers outside `x-amz-*`, `x-cpstore-*`, `If-*` and `Content-Range` are ignored, which covers
+the SDKs' tracing and retry headers. The cost remains: run `make test-clients` before upgrading clients.
 
 ## Write IDs
 
@@ -58,6 +63,24 @@ machine; `maxCoalescedBytes = 0` turns it off.
 A first version admitted large uploads through a memory semaphore and answered `SlowDown` after a
 wait. It was removed: the client already shrinks its stripes when its budget is spent, and htslib
 aborts an upload on one 503. Hash pipelines now fall back to inline hashing instead of waiting.
+
+## Memory at the limits
+
+Each limit bounded one request, but several did not bound a gateway. Resident memory, from about 110 MiB when idle:
+
+| Load | Before | Change | After |
+|---|---|---|---|
+| 1,000 unfinished headers of 4,500 short lines, with no credential | 616 MiB | 300 lines per header | 176 MiB |
+| Downloads that are never read | 2,522 MiB for 1,000, growing with the count | 2,048 large transfers | 4,299 MiB for 3,000 |
+| 1,000 uploads that stall after 1,000 KiB | 1,109 MiB | the same limit | not measured |
+| 4 MiB XML bodies on every connection; one tag with 800,000 attributes | not measured | a shared 32 MiB; 8 KiB per tag | |
+
+The transfer limit is far above the earlier semaphore's, and a request waits 10 s before it is refused.
+The native listener had the same flaw: a 4 MiB request holds two million empty parts, which were
+allocated before any validation. `rpc.checkExpansion` now counts elements in the encoding first.
+
+A test that sent the secret as the key ID to every listener found it in the RPC server's log and
+in the client's error. Both now omit an unknown ID.
 
 ## Found with real clients
 

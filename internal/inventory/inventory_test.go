@@ -42,6 +42,18 @@ func TestLoadAcceptsWindowsEncodings(t *testing.T) {
 	}
 }
 
+func TestTLSIsTheDefaultOffLoopback(t *testing.T) {
+	for _, address := range []string{"127.0.0.1:7400", "[::1]:7400", "localhost:7400"} {
+		assert.False(t, Inventory{Servers: []config.Server{{Address: address}}}.isTLSEnabled(), address)
+	}
+	for _, server := range []config.Server{
+		{Address: "192.0.2.1:7400"}, {Address: "storage-1:7400"},
+		{Address: "127.0.0.1:7400", ListenAddress: ":7400"}, {Address: "127.0.0.1:7400", HTTPAddress: "0.0.0.0:7401"},
+	} {
+		assert.True(t, Inventory{Servers: []config.Server{{Address: "127.0.0.1:7000"}, server}}.isTLSEnabled(), "%+v", server)
+	}
+}
+
 func TestLoadNamesTheCause(t *testing.T) {
 	for _, mistake := range []struct{ old, replacement, message string }{
 		{"shard_count", "shards", `:5: unknown key "settings.shards"`},

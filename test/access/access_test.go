@@ -206,16 +206,23 @@ func TestClusterMapOfAccessKeyHoldsNoSecret(t *testing.T) {
 	})
 }
 
+func signRequest(request *http.Request, credential rpc.Credential) {
+	sigv4.NewSigner(credential.KeyID, credential.Secret, s3.DefaultRegion).Sign(request, sigv4.UnsignedPayload, time.Now())
+}
+
 func TestS3ListenerRefusesBadCredentials(t *testing.T) {
 	runWithAndWithoutTLS(t, func(f *fixture) {
-		getStatus := f.newHTTPGetter(func(request *http.Request, credential rpc.Credential) {
-			sigv4.NewSigner(credential.KeyID, credential.Secret, s3.DefaultRegion).Sign(request, sigv4.UnsignedPayload, time.Now())
-		})
+		getStatus := f.newHTTPGetter(signRequest)
 		target := f.cluster.ListNodes(config.RoleGateway)[0].Config.Address + "/runs"
 		for _, credential := range append(listBadCredentials(f.user), f.getNodeCredential()) {
 			require.Equal(f, http.StatusForbidden, getStatus(target, credential))
 		}
 		require.Equal(f, http.StatusOK, getStatus(target, f.user))
+		if f.tlsConfig != nil {
+			plain := *f
+			plain.tlsConfig = nil
+			require.Equal(f, http.StatusBadRequest, plain.newHTTPGetter(signRequest)(target, f.user))
+		}
 		f.revokeKey(f.user)
 		require.Equal(f, http.StatusForbidden, getStatus(target, f.user))
 	})
