@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,9 @@ import (
 
 // rebuildTimeout exceeds the time for which a storage server queues a rebuild.
 const rebuildTimeout = 90 * time.Second
+
+// targetChoiceCount is the number of random valid targets of which the least busy is used.
+const targetChoiceCount = 4
 
 // Values of the metrics' purpose label.
 const (
@@ -43,16 +47,45 @@ func (t *topology) assessStripe(inspected inspection) assessment {
 }
 
 // pickTarget returns a disk for one fragment that obeys the placement rule together with the other diskIDs.
+// It prefers a server with few rebuilds in flight: the valid targets are skewed toward
+// the lost disk's machine and rack, and their queue would hold every slot.
 func (l *leader) pickTarget(diskIDs []uint32, fragmentIndex int, isExcluded func(diskID uint32) bool) (diskID uint32, isFound bool) {
 	topology, pool := l.topology.Load(), l.options.Router.Pool()
 	otherDiskIDs := slices.Concat(diskIDs[:fragmentIndex], diskIDs[fragmentIndex+1:])
-	targets, err := topology.picker.Pick(1, otherDiskIDs, func(diskID uint32) bool {
-		return (isExcluded != nil && isExcluded(diskID)) || !pool.IsResponsive(topology.getAddress(diskID))
-	})
-	if err != nil {
-		return 0, false
+	bestCount := math.MaxInt
+	for range targetChoiceCount {
+		targets, err := topology.picker.Pick(1, otherDiskIDs, func(candidateID uint32) bool {
+			return (isExcluded != nil && isExcluded(candidateID)) || !pool.IsResponsive(topology.getAddress(candidateID))
+		})
+		if err != nil {
+			break
+		}
+		if count := l.rebuildLoad.getCount(topology.getAddress(targets[0])); count < bestCount {
+			diskID, bestCount = targets[0], count
+		}
 	}
-	return targets[0], true
+	return diskID, diskID != 0
+}
+
+// serverLoad counts the rebuilds that are in flight to each address.
+type serverLoad struct {
+	mu     sync.Mutex
+	counts map[string]int
+}
+
+func (s *serverLoad) addCount(address string, delta int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.counts == nil {
+		s.counts = map[string]int{}
+	}
+	s.counts[address] += delta
+}
+
+func (s *serverLoad) getCount(address string) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.counts[address]
 }
 
 // planRepair assigns a disk to as many misplaced fragments as have a valid one,
@@ -97,8 +130,11 @@ func (g *rebuildGroup) startRebuild(ctx context.Context, plan *protocol.ReplaceF
 	if err := l.rebuildSlots.Acquire(ctx, weight); err != nil {
 		return err
 	}
+	address := l.topology.Load().getAddress(plan.DiskIds[0])
+	l.rebuildLoad.addCount(address, 1)
 	g.running.Go(func() {
 		defer l.rebuildSlots.Release(weight)
+		defer l.rebuildLoad.addCount(address, -1)
 		if err := l.moveFragments(plan, g.purpose); err != nil {
 			l.failedRebuilds.Inc()
 			g.failedCount.Add(1)

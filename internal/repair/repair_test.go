@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -275,5 +276,38 @@ func TestRepairProceedsUnderWrongLeaderClock(t *testing.T) {
 		}
 		f.killStorageNodes(1)
 		f.waitUntilRepaired(2 * repairDelay)
+	})
+}
+
+// The other server on the lost one's machine is a valid target for every stripe, so
+// random targets would give it more than its share, and the repair would wait for it.
+func TestRepairDoesNotQueueOnOneServer(t *testing.T) {
+	const serverCount, fragmentBytes = 14, 64 << 10
+	configure := func(options *simcluster.Options) {
+		options.StorageCount, options.Settings.RepairRate = serverCount, fragmentBytes
+		serverIndex := 0
+		options.ConfigureServer = func(server *config.Server) {
+			if server.Role == config.RoleStorage {
+				server.Machine = fmt.Sprint("machine-", serverIndex/2)
+				serverIndex++
+			}
+		}
+	}
+	runWithCluster(t, configure, func(t *testing.T, f *fixture) {
+		f.putObjects("more", 1400)
+		f.killStorageNodes(1)
+		f.waitUntilRepaired(20 * repairDelay)
+		totalCount, siblingCount := 0, 0
+		for key := range f.objects {
+			stripe := f.lookUpStripe(key)
+			for _, replacement := range stripe.Replacements {
+				totalCount++
+				if view := f.router.View(); view.Node(view.Disk(stripe.DiskIds[replacement.FragmentIndex]).NodeId).Name == "storage-2" {
+					siblingCount++
+				}
+			}
+		}
+		// A fair share is 1/13; random targets give the sibling about 1/5.
+		require.Less(t, siblingCount, totalCount/8)
 	})
 }

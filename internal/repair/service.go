@@ -53,6 +53,7 @@ type Service struct {
 
 	scanSlots          *semaphore.Weighted
 	rebuildSlots       *semaphore.Weighted
+	rebuildLoad        serverLoad
 	promptAuditLimiter *rate.Limiter
 
 	checkedFragments, damagedFragments, failedRebuilds prometheus.Counter
