@@ -1,7 +1,12 @@
 package metadata
 
 import (
+	"cmp"
+	"context"
+	"log/slog"
 	"time"
+
+	"github.com/google/uuid"
 
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/placement"
@@ -35,13 +40,23 @@ func (s *Server) handlePropose(call *rpc.Call, request *protocol.ProposeRequest)
 		call.Fail(violation)
 		return
 	}
-	isWrite := command.GetCommit() != nil || command.GetDelete() != nil
+	write := cmp.Or(command.GetCommit().GetWrite(), command.GetDelete().GetWrite())
 	s.proposeCommand(request.ShardId, command, func(result *protocol.CommandResult, err error) {
-		if isWrite && err == nil {
-			s.metrics.commitLatency.observe(time.Since(startTime))
+		if write != nil {
+			s.recordWrite(write, time.Since(startTime), result.GetOutcome(), err)
 		}
 		sendReply(call, result, err)
 	})
+}
+
+// recordWrite logs at the debug level only, since a failover fails thousands of writes that their clients retry.
+func (s *Server) recordWrite(write *protocol.Write, duration time.Duration, outcome *protocol.Outcome, err error) {
+	if err == nil {
+		s.metrics.commitLatency.observe(duration)
+	}
+	if logger := s.options.Logger; logger.Enabled(context.Background(), slog.LevelDebug) {
+		logger.Debug("write", "write_id", uuid.UUID(write.Id), "outcome", outcome.GetKind(), "version", outcome.GetVersion(), "duration", duration, "error", err)
+	}
 }
 
 // proposeCommand stamps and proposes a command. done receives the result's own error as err, and must not block.

@@ -30,6 +30,8 @@ type Command struct {
 	// The leader overwrites these two before it proposes the command.
 	LeaderUnixMs int64 `protobuf:"varint,3,opt,name=leader_unix_ms,json=leaderUnixMs,proto3" json:"leader_unix_ms,omitempty"`
 	IsWriteOnce  bool  `protobuf:"varint,4,opt,name=is_write_once,json=isWriteOnce,proto3" json:"is_write_once,omitempty"`
+	// 0 today. A release that changes what an entry does sets it, so that an older replica stops instead of diverging.
+	Revision uint32 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Commit
@@ -110,6 +112,13 @@ func (x *Command) GetIsWriteOnce() bool {
 		return x.IsWriteOnce
 	}
 	return false
+}
+
+func (x *Command) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -1594,12 +1603,13 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\"\xe5\b\n" +
+	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\"\x81\t\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
 	"\x0eleader_unix_ms\x18\x03 \x01(\x03R\fleaderUnixMs\x12\"\n" +
-	"\ris_write_once\x18\x04 \x01(\bR\visWriteOnce\x12)\n" +
+	"\ris_write_once\x18\x04 \x01(\bR\visWriteOnce\x12\x1a\n" +
+	"\brevision\x18\x05 \x01(\rR\brevision\x12)\n" +
 	"\x06commit\x18\n" +
 	" \x01(\v2\x0f.cpstore.CommitH\x00R\x06commit\x12)\n" +
 	"\x06delete\x18\v \x01(\v2\x0f.cpstore.DeleteH\x00R\x06delete\x12<\n" +

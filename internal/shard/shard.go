@@ -150,6 +150,8 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 	}
 	if err := t.command.UnmarshalVT(data); err != nil {
 		t.result.Error = newInvalidError("decode command: %v", err)
+	} else if err := checkRevision(t.command); err != nil {
+		t.err = err
 	} else if err := ValidateCommand(t.command); err != nil {
 		t.result.Error = newInvalidError("%v", err)
 	} else {

@@ -255,6 +255,18 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	require.ErrorContains(t, r.shard.Load(r.db), "format version is 2, expected 1")
 }
 
+func TestUnknownCommandRevisionStopsTheReplica(t *testing.T) {
+	r := newReplica(t)
+	command := r.newPut("key")
+	command.Revision = 1
+	// A leader refuses to propose it, so only a newer release can put it in the log.
+	require.ErrorContains(t, ValidateCommand(command), "revision 1")
+	batch := r.db.NewIndexedBatch()
+	defer batch.Close()
+	_, err := r.shard.Apply(batch, 1000, r.encodeCommand(command))
+	require.ErrorContains(t, err, "revision 1")
+}
+
 // FuzzApply applies an arbitrary entry to a shard with an object and an open upload.
 func FuzzApply(f *testing.F) {
 	populate := func(r *replica) []*protocol.Command {
@@ -273,6 +285,9 @@ func FuzzApply(f *testing.F) {
 		f.Add(r.encodeCommand(command))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
+		if command := new(protocol.Command); command.UnmarshalVT(data) == nil && command.Revision != 0 {
+			t.Skip("TestUnknownCommandRevisionStopsTheReplica covers it")
+		}
 		r := newReplica(t)
 		populate(r)
 		r.applyEntries(data, data)

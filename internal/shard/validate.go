@@ -21,6 +21,9 @@ func newInvalidError(format string, arguments ...any) *protocol.Error {
 // ValidateCommand checks everything that does not depend on the shard's state.
 // The leader calls it before proposing; Apply calls it again.
 func ValidateCommand(command *protocol.Command) error {
+	if err := checkRevision(command); err != nil {
+		return err
+	}
 	switch operation := command.GetOperation().(type) {
 	case *protocol.Command_AbortAttempts:
 		return validateAttemptIDs(operation.AbortAttempts.GetAttemptIds())
@@ -217,6 +220,13 @@ func validateTick(tick *protocol.Tick) error {
 		if durationMs == 0 || durationMs > maxUnixMs {
 			return newInvalidError("tick has a timer of %d ms, expected 1 to %d", durationMs, maxUnixMs)
 		}
+	}
+	return nil
+}
+
+func checkRevision(command *protocol.Command) error {
+	if command.GetRevision() != 0 {
+		return newInvalidError("command has revision %d, expected 0; it needs a newer release", command.Revision)
 	}
 	return nil
 }
