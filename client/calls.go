@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -142,10 +142,5 @@ func (c *Client) proposeCommand(ctx context.Context, t target, command *protocol
 func sleepBeforeRetry(ctx context.Context, retryIndex int) bool {
 	const minDelay, maxDoublingCount = 10 * time.Millisecond, 6
 	delay := minDelay << min(retryIndex, maxDoublingCount)
-	select {
-	case <-time.After(delay/2 + rand.N(delay/2)):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return async.Sleep(ctx, async.AddJitter(delay, 50, 100)) == nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -135,10 +136,8 @@ func (p *partPipeline) renewUntilDone(ctx context.Context) error {
 	for {
 		settings := p.client.getSettings()
 		interval := min(settings.StageTimeout(), time.Duration(settings.MultipartTimeoutMs)*time.Millisecond) / renewalsPerTimeout
-		select {
-		case <-ctx.Done():
+		if async.Sleep(ctx, interval) != nil {
 			return nil
-		case <-time.After(interval):
 		}
 		operation := &protocol.Command_RenewUpload{RenewUpload: &protocol.RenewUpload{UploadId: p.uploadID, PartId: p.partID}}
 		_, err := p.client.proposeCommand(ctx, p.target, &protocol.Command{Operation: operation}, ErrUnavailable)

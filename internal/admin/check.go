@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -153,9 +154,7 @@ func (c *checker) countOrphans(ctx context.Context, node *protocol.Node, request
 		if tryCount == diskTryCount || node.IsDown || c.router.View().Disk(request.DiskId).IsOffline {
 			return nil, err
 		}
-		select {
-		case <-time.After(diskRetryInterval):
-		case <-ctx.Done():
+		if async.Sleep(ctx, diskRetryInterval) != nil {
 			return nil, err
 		}
 	}

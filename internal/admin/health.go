@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 )
 
@@ -35,10 +36,7 @@ func WaitUntilHealthy(ctx context.Context, router *routing.Router) (*Status, err
 		} else if time.Since(healthyTime) >= healthyPeriod {
 			return status, nil
 		}
-		select {
-		case <-time.After(healthPollInterval):
-		case <-ctx.Done():
-		}
+		_ = async.Sleep(ctx, healthPollInterval)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -190,10 +190,5 @@ func (a *Agent) enforceRevocations() {
 // sleepWithJitter sleeps for 0.8 to 1.2 times interval, which spreads out nodes that started together.
 // It returns false if the agent was closed.
 func (a *Agent) sleepWithJitter(interval time.Duration) bool {
-	select {
-	case <-time.After(interval*4/5 + rand.N(interval*2/5)):
-		return true
-	case <-a.ctx.Done():
-		return false
-	}
+	return async.Sleep(a.ctx, async.AddJitter(interval, 80, 120)) == nil
 }

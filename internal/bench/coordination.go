@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/async"
 )
 
 // The generators of a run communicate through objects in its bucket, so they need no channel of their own.
@@ -39,7 +40,7 @@ func (g *generator) openBucket() error {
 		if !errors.Is(err, client.ErrBucketNotFound) && !errors.Is(err, client.ErrNotFound) {
 			return err
 		}
-		if err := sleep(ctx, s3PollInterval); err != nil {
+		if err := async.Sleep(ctx, s3PollInterval); err != nil {
 			return err
 		}
 	}

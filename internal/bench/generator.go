@@ -124,12 +124,3 @@ func (g *generator) addCount(name string, count int64) {
 	defer g.mu.Unlock()
 	g.report.Counts[name] += count
 }
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
-}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/async"
 )
 
 const (
@@ -50,7 +52,7 @@ func (g *generator) measure(warmup, duration time.Duration, run operation) error
 	if err != nil {
 		return err
 	}
-	if err := sleep(g.ctx, time.Duration(start-g.getTime())); err != nil {
+	if err := async.Sleep(g.ctx, time.Duration(start-g.getTime())); err != nil {
 		return err
 	}
 	g.announcePhase("measuring")

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/buffer"
 	"github.com/curlew-genomics/cpstore/internal/s3/sigv4"
 )
@@ -164,7 +165,7 @@ func (s s3Store) wait(ctx context.Context, key string) error {
 		if _, err := s.stat(ctx, key); !errors.Is(err, client.ErrNotFound) {
 			return err
 		}
-		if err := sleep(ctx, s3PollInterval); err != nil {
+		if err := async.Sleep(ctx, s3PollInterval); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/payload"
 )
 
@@ -203,7 +204,7 @@ func (w *worker) commitLate(size int64) {
 	if err == nil {
 		// The jitter spreads a delay that equals stage_timeout over both sides of the abort.
 		delay := w.LateCommitDelays[w.random.IntN(len(w.LateCommitDelays))]
-		err = sleep(w.ctx, time.Duration(float64(delay)*(0.9+0.2*w.random.Float64())))
+		err = async.Sleep(w.ctx, time.Duration(float64(delay)*(0.9+0.2*w.random.Float64())))
 	}
 	if err == nil {
 		_, err = staged.Commit(w.ctx, client.CommitOptions{})
@@ -213,7 +214,7 @@ func (w *worker) commitLate(size int64) {
 	case err == nil:
 		w.addCount("late_commit_count", 1)
 		// A wrong deletion would follow the commit, so give it time to happen.
-		if err = sleep(w.ctx, 10*time.Second); err == nil {
+		if err = async.Sleep(w.ctx, 10*time.Second); err == nil {
 			_, _, err = w.get(key)
 		}
 	case errors.Is(err, client.ErrAttemptExpired):

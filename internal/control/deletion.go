@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -74,7 +75,7 @@ func (s *Service) runDeletions() {
 			s.workers.Go(func() {
 				if err := s.runDeletionStep(bucket, view.Settings().ShardCount); err != nil && s.ctx.Err() == nil {
 					s.options.Logger.Warn("bucket deletion will be retried", "bucket", bucket.Name, "error", err)
-					sleep(s.ctx, sealRetryInterval)
+					_ = async.Sleep(s.ctx, sealRetryInterval)
 				}
 				finished <- bucket.Id
 			})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -75,7 +76,7 @@ func (s *Service) runProposer() {
 			close(queued.done)
 		}
 		if isChanged && hasRegistration {
-			sleep(s.ctx, registrationInterval)
+			_ = async.Sleep(s.ctx, registrationInterval)
 		}
 	}
 }
@@ -120,11 +121,4 @@ func (s *Service) readView(ctx context.Context) (*clustermap.View, error) {
 	}
 	view, _, err := s.getLeaderView()
 	return view, err
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/routing"
@@ -50,10 +51,8 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 		if probeErr == nil {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if async.Sleep(ctx, readinessInterval) != nil {
 			return fmt.Errorf("the cluster did not become ready: %w: %w", ctx.Err(), probeErr)
-		case <-time.After(readinessInterval):
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/control"
 	"github.com/curlew-genomics/cpstore/internal/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -44,9 +45,7 @@ func (m *Member) pollUntil(ctx context.Context, waitMessage string, poll func() 
 		if elapsed > waitLogInterval {
 			waitLog.Do(func() { m.options.Logger.Warn(waitMessage, "elapsed", elapsed.Round(time.Second)) })
 		}
-		select {
-		case <-time.After(min(max(elapsed/10, minPollInterval), maxPollInterval)):
-		case <-ctx.Done():
+		if async.Sleep(ctx, min(max(elapsed/10, minPollInterval), maxPollInterval)) != nil {
 			return ctx.Err()
 		}
 	}

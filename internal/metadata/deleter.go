@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -86,10 +87,7 @@ func (s *Server) startDeletes(view *clustermap.View, phase, phaseCount int) {
 				if err := s.drainDeleteQueues(address, disk.Id, states); err != nil {
 					s.metrics.deleteFailures.Inc()
 					s.options.Logger.Debug("cannot delete fragments", "disk_id", disk.Id, "error", err)
-					select {
-					case <-time.After(deleteRetryInterval):
-					case <-s.ctx.Done():
-					}
+					_ = async.Sleep(s.ctx, deleteRetryInterval)
 				}
 			})
 		}

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/curlew-genomics/cpstore/internal/async"
 )
 
 const (
@@ -134,7 +136,7 @@ func (a *applier) submitTasks() {
 	a.queue = append(a.queue, a.unsubmitted...)
 	a.mutex.Unlock()
 	a.unsubmitted = resetSlice(a.unsubmitted)
-	notify(a.wake)
+	async.Notify(a.wake)
 }
 
 func (a *applier) stop() {
@@ -142,7 +144,7 @@ func (a *applier) stop() {
 	a.mutex.Lock()
 	a.isStopped = true
 	a.mutex.Unlock()
-	notify(a.wake)
+	async.Notify(a.wake)
 }
 
 func (a *applier) run() {

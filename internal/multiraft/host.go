@@ -241,10 +241,3 @@ func (h *Host) postToGroup(groupID uint32, command func(g *group)) {
 }
 
 func getNodeID(replicaID uint64) uint32 { return uint32(replicaID >> 32) }
-
-func notify(wake chan struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/multiraft/raftlog"
 )
 
@@ -46,7 +47,7 @@ func (i *inbox) add(shouldWake bool, update func(*events)) bool {
 	}
 	i.mutex.Unlock()
 	if shouldWake {
-		notify(i.wake)
+		async.Notify(i.wake)
 	}
 	return isOpen
 }
@@ -62,7 +63,7 @@ func (i *inbox) addProposal(p proposal) bool {
 		shouldWake = !i.isHoldingProposals()
 	})
 	if shouldWake {
-		notify(i.wake)
+		async.Notify(i.wake)
 	}
 	return isOpen
 }

@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/curlew-genomics/cpstore/internal/async"
 )
 
 const (
@@ -209,9 +211,7 @@ func (h *Host) HandOverAll(ctx context.Context) {
 		if err != nil || !isLeading {
 			return
 		}
-		select {
-		case <-time.After(tickInterval / 5):
-		case <-ctx.Done():
+		if async.Sleep(ctx, tickInterval/5) != nil {
 			return
 		}
 	}

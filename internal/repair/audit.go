@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/shard"
 )
@@ -21,10 +22,10 @@ const (
 // runPromptAudits audits the disks that may have been rolled back, as soon as they are reachable.
 func (l *leader) runPromptAudits() {
 	// The delay keeps an audit away from the backlog after an election, and merges disks that open together.
-	for waitForSignal(l.ctx, nil, l.topology.Load().getRetryInterval()) {
+	for async.Sleep(l.ctx, l.topology.Load().getRetryInterval()) == nil {
 		disks := l.takeReachableDisks(l.unauditedDisks)
 		if len(disks) == 0 {
-			waitForSignal(l.ctx, l.auditSignal, l.topology.Load().view.Settings().RepairDelay())
+			_ = async.WaitForSignal(l.ctx, l.auditSignal, l.topology.Load().view.Settings().RepairDelay())
 			continue
 		}
 		unansweredDisks, err := l.auditDisks(disks, l.promptAuditLimiter)
@@ -52,7 +53,7 @@ func (s *Service) runContinuousAudit() {
 
 // runCycles calls visit for each led shard in turn, and pauses for repair_delay before each cycle.
 func (s *Service) runCycles(activity string, visit func(*leader) error) {
-	for waitForSignal(s.ctx, nil, s.topology.Load().view.Settings().RepairDelay()) {
+	for async.Sleep(s.ctx, s.topology.Load().view.Settings().RepairDelay()) == nil {
 		for _, l := range s.listLeaders() {
 			if err := visit(l); err != nil && l.ctx.Err() == nil && l.checkTerm() == nil {
 				l.logger.Warn("background work failed and will be retried", "activity", activity, "error", err)
@@ -119,6 +120,6 @@ func (l *leader) handleDamage(ctx context.Context, inspections []inspection) {
 	}
 	if group.waitForRebuilds() < len(inspections) {
 		l.addDisks(l.suspectDisks, suspectDisks)
-		sendSignal(l.roundSignal)
+		async.Notify(l.roundSignal)
 	}
 }

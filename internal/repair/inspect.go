@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/shard"
@@ -170,7 +171,7 @@ func (r replica) fetchChecksums(ctx context.Context, diskID uint32, references [
 				return nil
 			}
 		}
-		if !waitForSignal(ctx, nil, overloadBackoff) {
+		if async.Sleep(ctx, overloadBackoff) != nil {
 			return nil
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -54,9 +55,9 @@ func (l *leader) handleChange(change topologyChange) {
 		l.cancelRound()
 	}
 	if change.hasHealthChanged {
-		sendSignal(l.roundSignal)
+		async.Notify(l.roundSignal)
 	}
-	sendSignal(l.auditSignal)
+	async.Notify(l.auditSignal)
 }
 
 func (l *leader) updateReport(update func(*protocol.RepairReport)) {

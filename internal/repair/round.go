@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/shard"
 )
@@ -40,7 +41,7 @@ func (l *leader) runRounds() {
 			}
 		}
 		cancel()
-		waitForSignal(l.ctx, l.roundSignal, delay)
+		_ = async.WaitForSignal(l.ctx, l.roundSignal, delay)
 	}
 }
 

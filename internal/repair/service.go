@@ -179,20 +179,3 @@ func (s *Service) updateLeaders() {
 		}
 	}
 }
-
-// waitForSignal reports whether ctx is still live after a signal or the timeout. signal may be nil.
-func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-signal:
-	case <-time.After(timeout):
-	}
-	return ctx.Err() == nil
-}
-
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -179,7 +180,7 @@ func (c *groupCall) recordFailure(address string, err error) (isFinal bool) {
 
 func (c *groupCall) computeBackoff(minBackoff time.Duration) time.Duration {
 	c.backoffCount++
-	return addJitter(min(minBackoff<<min(c.backoffCount-1, 10), maxRetryInterval))
+	return async.AddJitter(min(minBackoff<<min(c.backoffCount-1, 10), maxRetryInterval), 75, 125)
 }
 
 // checkBucket returns BUCKET_NOT_FOUND if the request was refused because its bucket is deleted.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -34,7 +35,7 @@ func (r *Router) CallShards(ctx context.Context, shardIDs []uint32, call ShardsC
 	startTime := time.Now()
 	for roundIndex := 0; len(caches) > 0; roundIndex++ {
 		if roundIndex >= immediateRoundCount || protocol.GetCode(shardsCall.lastError) == protocol.Code_OVERLOADED {
-			r.sleep(ctx, computeRetryInterval(startTime))
+			_ = async.WaitForSignal(ctx, r.ctx.Done(), computeRetryInterval(startTime))
 		}
 		if cause := r.getStopCause(ctx); cause != nil {
 			return newGiveUpError(fmt.Sprintf("query of %d of %d shards", len(caches), len(shardIDs)), false, shardsCall.lastError, cause)

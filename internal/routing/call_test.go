@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -41,7 +42,7 @@ func TestCallsFollowElectionWithoutRetryStorm(t *testing.T) {
 
 func TestLongPollIsSentOnce(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.onPropose = func(ctx context.Context, _ uint32) error { return sleep(ctx, time.Minute) }
+		cluster.onPropose = func(ctx context.Context, _ uint32) error { return async.Sleep(ctx, time.Minute) }
 		_, err := propose(cluster.newConnectedRouter(), time.Hour)
 		require.NoError(t, err)
 		require.EqualValues(t, 1, cluster.proposeCount.Load())
@@ -88,7 +89,7 @@ func TestRefusalAfterUnansweredTryIsUncertain(t *testing.T) {
 			if nodeID == 1 {
 				failNode(1)
 				cluster.leaderID.Store(2)
-				return sleep(ctx, time.Hour)
+				return async.Sleep(ctx, time.Hour)
 			}
 			return protocol.Errorf(protocol.Code_PERMISSION_DENIED, "denied")
 		}
@@ -172,7 +173,7 @@ func TestCallShardsStopsAtFinalError(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		err := cluster.newConnectedRouter().CallShards(t.Context(), []uint32{0, 1}, func(ctx context.Context, _ string, shardIDs []uint32) ([]*protocol.Redirect, error) {
 			if shardIDs[0] == 0 {
-				return nil, sleep(ctx, time.Hour)
+				return nil, async.Sleep(ctx, time.Hour)
 			}
 			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "deleted")
 		})

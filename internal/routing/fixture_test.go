@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -88,19 +89,11 @@ func (c *fakeCluster) checkLeader(nodeID uint32) error {
 	return nil
 }
 
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}
-
 func (c *fakeCluster) startServer(nodeID uint32) {
 	server := rpc.NewServer(rpc.ServerOptions{GetSecrets: func(context.Context, string) ([]string, error) { return []string{nodeCredential.Secret}, nil }})
 	rpc.Handle(server, protocol.Method_WATCH_MAP, rpc.AccessKey, func(ctx context.Context, _ *rpc.Call, request *protocol.WatchMapRequest) (rpc.Message, error) {
 		for waitMs := uint32(0); waitMs < request.WaitMs && c.getView(nodeID).Epoch() <= request.KnownEpoch; waitMs += 10 {
-			if err := sleep(ctx, 10*time.Millisecond); err != nil {
+			if err := async.Sleep(ctx, 10*time.Millisecond); err != nil {
 				return nil, err
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -142,7 +143,7 @@ func (c *leaderCache) rotate(candidates []string) string {
 }
 
 func computeRetryInterval(startTime time.Time) time.Duration {
-	return addJitter(min(max(time.Since(startTime)/32, retryInterval), maxRetryInterval))
+	return async.AddJitter(min(max(time.Since(startTime)/32, retryInterval), maxRetryInterval), 75, 125)
 }
 
 // isRetryable reports whether another try, possibly at another server, may end differently.

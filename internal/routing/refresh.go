@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -47,7 +48,7 @@ func (r *Router) Refresh(ctx context.Context) (*clustermap.View, error) {
 // PromptRefresh schedules a rate-limited refresh and returns at once.
 func (r *Router) PromptRefresh() {
 	r.start()
-	notify(r.lazyRefresh)
+	async.Notify(r.lazyRefresh)
 }
 
 // awaitRefresh waits for a round that is sent after the call.
@@ -55,7 +56,7 @@ func (r *Router) awaitRefresh(ctx context.Context, trigger chan<- struct{}) erro
 	r.start()
 	r.mu.Lock()
 	round := r.nextRound
-	notify(trigger)
+	async.Notify(trigger)
 	r.mu.Unlock()
 	select {
 	case <-round.done:

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -136,7 +137,7 @@ func (r *Router) Install(clusterMap *protocol.ClusterMap) {
 		r.view.Store(view)
 		r.broadcastLocked()
 		for subscriber := range r.subscribers {
-			notify(subscriber)
+			async.Notify(subscriber)
 		}
 	}
 	r.mu.Unlock()
@@ -214,12 +215,4 @@ func newGiveUpError(operation string, mayHaveTakenEffect bool, lastError, cause 
 		result.Message += fmt.Sprintf(" (last error: %v)", lastError)
 	}
 	return fmt.Errorf("%w: %w", result, cause)
-}
-
-// notify signals a buffered channel without blocking.
-func notify(events chan<- struct{}) {
-	select {
-	case events <- struct{}{}:
-	default:
-	}
 }

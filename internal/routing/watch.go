@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -33,7 +34,7 @@ func (r *Router) watchMap() {
 			retryDelay = minWatchRetryDelay
 			continue
 		}
-		r.sleep(r.ctx, addJitter(retryDelay))
+		_ = async.Sleep(r.ctx, async.AddJitter(retryDelay, 75, 125))
 		retryDelay = min(2*retryDelay, maxWatchRetryDelay)
 	}
 }
@@ -135,15 +136,3 @@ func (r *Router) installAnswer(ended try) error {
 	}
 	return nil
 }
-
-// sleep returns early if ctx ends or the router is closed.
-func (r *Router) sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	case <-r.ctx.Done():
-	}
-}
-
-// addJitter returns 75% to 125% of duration.
-func addJitter(duration time.Duration) time.Duration { return duration*3/4 + rand.N(duration/2) }

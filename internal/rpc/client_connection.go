@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -117,7 +118,7 @@ func (c *clientConnection) submit(f *frame, pending *Pending) (isOpen bool, err 
 			interval = pingInterval
 		}
 		if c.isSilent() {
-			notify(pending.events)
+			async.Notify(pending.events)
 		}
 	}
 	c.watchLocked(interval)

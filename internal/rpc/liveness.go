@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/async"
 )
 
 // Silence is counted in checks, not in elapsed time, so that a pause of this process is not blamed on the server.
@@ -91,7 +93,7 @@ func (c *clientConnection) countSilentChecks() (silentCheckCount int, isEstablis
 	if c.silentCheckCount == unresponsiveCheckCount {
 		c.silentAt.Store(c.seenCount + 1)
 		for _, pending := range c.calls {
-			notify(pending.events)
+			async.Notify(pending.events)
 		}
 	}
 	return c.silentCheckCount, c.isEstablished

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -126,7 +126,7 @@ func (p *peer) recordFailure(err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.reconnectDelay = min(max(2*p.reconnectDelay, minReconnectDelay), maxReconnectDelay)
-	p.dialError, p.nextDialTime = err, time.Now().Add(p.reconnectDelay/2+rand.N(p.reconnectDelay/2))
+	p.dialError, p.nextDialTime = err, time.Now().Add(async.AddJitter(p.reconnectDelay, 50, 100))
 	p.isDown.Store(true)
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/buffer"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -95,7 +96,7 @@ func (p *Pending) deliver() {
 	if p.done != nil {
 		p.done(p.payload, p.err)
 	} else {
-		notify(p.events)
+		async.Notify(p.events)
 	}
 }
 

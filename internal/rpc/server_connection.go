@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -59,18 +60,10 @@ func newServerConnection(server *Server, conn net.Conn) *serverConnection {
 	c.sender.onDrain = func(costBytes int) {
 		server.replyBytes.Add(int64(-costBytes))
 		if c.isPaused.Load() {
-			notify(c.drained)
+			async.Notify(c.drained)
 		}
 	}
 	return c
-}
-
-// notify wakes the receiver of a buffered channel without blocking.
-func notify(events chan<- struct{}) {
-	select {
-	case events <- struct{}{}:
-	default:
-	}
 }
 
 func (c *serverConnection) isNode() bool { return c.keyID == NodeKeyID }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -185,7 +186,7 @@ func (x *index) countLocked(l location, sign int64, now time.Time) {
 
 func (x *index) markChangedLocked() {
 	if !x.hasChanges || x.isCheckpointUrgentLocked() {
-		signal(x.changed)
+		async.Notify(x.changed)
 	}
 	x.hasChanges = true
 }

@@ -223,11 +223,3 @@ func (s *Store) UpdateProgress(update func(*Progress)) {
 	update(&s.index.state.Progress)
 	s.index.markChangedLocked()
 }
-
-// signal wakes the receiver of a channel with capacity 1.
-func signal(wake chan struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}

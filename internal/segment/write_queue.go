@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/checksum"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -94,7 +95,7 @@ func (s *Store) enqueue(request writeRequest) error {
 	}
 	target.requests = append(target.requests, request)
 	target.queuedBytes += request.getPaddedSize()
-	signal(q.wake)
+	async.Notify(q.wake)
 	return nil
 }
 

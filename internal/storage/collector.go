@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/segment"
@@ -98,7 +99,7 @@ func (c *collector) run(ctx context.Context) {
 			return
 		}
 		c.diskID, c.settings = record.Id, view.Settings()
-		if !sleep(ctx, c.getRoundInterval()-time.Since(c.markedAt)) {
+		if async.Sleep(ctx, c.getRoundInterval()-time.Since(c.markedAt)) != nil {
 			return
 		}
 		if err := c.trackNewFragments(); err != nil {

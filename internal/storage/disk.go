@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/segment"
@@ -98,7 +99,7 @@ func (d *disk) waitForRecord(ctx context.Context) (*clustermap.View, *protocol.D
 		case ctx.Err() != nil || record.GetState() == protocol.State_STATE_REMOVED:
 			return nil, nil
 		case err != nil: // Registration logs the refusal.
-			sleep(ctx, registrationRetryDelay)
+			_ = async.Sleep(ctx, registrationRetryDelay)
 		case record != nil:
 			return view, record
 		default:
@@ -127,7 +128,7 @@ func (d *disk) supervise(ctx context.Context) {
 		}
 		err := errors.Join(store.Err(), store.Close())
 		d.logger.Error("the disk is offline", "error", err)
-		if !errors.Is(err, segment.ErrIndexCorrupt) || !sleep(ctx, minReopenInterval-time.Since(openedAt)) {
+		if !errors.Is(err, segment.ErrIndexCorrupt) || async.Sleep(ctx, minReopenInterval-time.Since(openedAt)) != nil {
 			return
 		}
 		if err := d.open(); err != nil {

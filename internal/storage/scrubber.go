@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/segment"
@@ -50,7 +51,7 @@ func (s *scrubber) run(ctx context.Context) {
 				s.disk.logger.Warn("the scrub is interrupted", "error", err)
 			}
 		}
-		sleep(ctx, settings.RepairDelay())
+		_ = async.Sleep(ctx, settings.RepairDelay())
 	}
 }
 

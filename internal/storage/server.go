@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/curlew-genomics/cpstore/internal/agent"
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -164,7 +165,7 @@ func (s *Server) register(ctx context.Context) {
 		if ctx.Err() == nil {
 			s.options.Logger.Error("cannot register with the cluster", "error", err)
 		}
-		if !sleep(ctx, registrationRetryDelay) {
+		if async.Sleep(ctx, registrationRetryDelay) != nil {
 			return
 		}
 	}
@@ -187,14 +188,4 @@ func (s *Server) findDisk(view *clustermap.View, diskID uint32) (*disk, error) {
 		}
 	}
 	return nil, protocol.Errorf(protocol.Code_DISK_OFFLINE, "disk %d of node %s has been replaced or could not be opened", diskID, name)
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/buffer"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/placement"
@@ -83,10 +84,7 @@ func (b *batch) complete(completed *call, payload *buffer.Buffer, err error) {
 	b.hasFailure = b.hasFailure || err != nil
 	if b.awaitedCount > 0 && (b.hasFailure || len(b.completed) >= b.awaitedCount) {
 		b.awaitedCount = 0
-		select {
-		case b.wake <- struct{}{}:
-		default:
-		}
+		async.Notify(b.wake)
 	}
 }
 

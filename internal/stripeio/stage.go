@@ -3,10 +3,10 @@ package stripeio
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/checksum"
 	"github.com/curlew-genomics/cpstore/internal/erasure"
 	"github.com/curlew-genomics/cpstore/internal/placement"
@@ -169,7 +169,7 @@ func (s *staging) scheduleRetry(cause error) error {
 		return cause
 	}
 	s.retryDelay = min(max(2*s.retryDelay, minRetryDelay), maxRetryDelay)
-	s.retryAt = time.Now().Add(s.retryDelay/2 + rand.N(s.retryDelay/2))
+	s.retryAt = time.Now().Add(async.AddJitter(s.retryDelay, 50, 100))
 	s.failedDiskIDs = s.failedDiskIDs[:0]
 	return nil
 }

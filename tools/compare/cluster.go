@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/bench"
 	"github.com/curlew-genomics/cpstore/internal/devcluster"
 	"github.com/curlew-genomics/cpstore/internal/inventory"
@@ -142,10 +143,8 @@ func (c *cluster) waitUntil(ctx context.Context, probe func() error) error {
 		if err := c.checkProcesses(); err != nil || probeErr == nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if async.Sleep(ctx, 100*time.Millisecond) != nil {
 			return fmt.Errorf("the store did not become ready: %w", probeErr)
-		case <-time.After(100 * time.Millisecond):
 		}
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/async"
 )
 
 const (
@@ -102,10 +104,8 @@ func (s *Server) startConnection(socket net.Conn) {
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.stop()
 	for s.closeConnections((*connection).claimIdle) > 0 {
-		select {
-		case <-ctx.Done():
+		if async.Sleep(ctx, shutdownPollInterval) != nil {
 			return ctx.Err()
-		case <-time.After(shutdownPollInterval):
 		}
 	}
 	return nil

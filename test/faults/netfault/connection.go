@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/async"
 )
 
 // windowBytes is how much a connection holds back before Write blocks.
@@ -96,10 +98,7 @@ func (c *connection) deliverQueue(next segment) {
 			c.Conn.Close()
 		}
 		c.mutex.Unlock()
-		select {
-		case c.dequeued <- struct{}{}:
-		default:
-		}
+		async.Notify(c.dequeued)
 	}
 }
 
