@@ -11,8 +11,8 @@ import (
 
 // journal/hedging.md gives the reasons for these values.
 const (
-	minReadHedgeDelay  = 10 * time.Millisecond
-	minWriteHedgeDelay = 25 * time.Millisecond
+	minReadHedgeDelay  = 3 * time.Millisecond
+	minWriteHedgeDelay = 10 * time.Millisecond
 	// initialHedgeDelay applies until a size class has a latency sample. It doubles with each class.
 	initialHedgeDelay = 200 * time.Millisecond
 	// maxCheckInterval bounds how long a request waits for a server that has been found down.
