@@ -137,23 +137,24 @@ func (c *cluster) evictSegments() {
 	}
 }
 
-// TestBackground is to be compared with TestNormal/30, which includes collection.
+// TestBackground adds one kind of background work at a time to the same load.
 func TestBackground(t *testing.T) {
-	rateFlag := getRateFlag(t, moderateLoad)
+	// The longer warmup covers the detection of a dead server and the first expired leases.
+	const settlingDelay = 4 * time.Second
+	flags := []string{getRateFlag(t, moderateLoad), "--keys=40000", "--warmup", settlingDelay.String()}
 	t.Run("idle", func(t *testing.T) {
-		startCluster(t, func(options *devcluster.Options) { options.Settings = devcluster.NewOptions().Settings }).measure(nil, rateFlag)
+		startCluster(t, func(options *devcluster.Options) { options.Settings = devcluster.NewOptions().Settings }).measure(nil, flags...)
 	})
+	t.Run("collection", func(t *testing.T) { startCluster(t, nil).measure(nil, flags...) })
 	t.Run("repair", func(t *testing.T) {
 		c := startCluster(t, func(options *devcluster.Options) { options.Settings.RepairDelay.Duration = time.Second })
-		// The warmup covers the detection of the lost server.
-		const detectionDelay = 4 * time.Second
 		c.measure(func() {
 			c.ListNodes("storage")[0].Process.Kill()
-			time.Sleep(detectionDelay + *duration)
+			time.Sleep(settlingDelay + *duration)
 			status := c.getStatus()
 			fmt.Printf("  rebuilt %d fragments during the load, %d stripes remain\n", status.Repair.RepairedFragmentCount, status.DegradedStripeCount)
 			require.Positive(t, status.Repair.RepairedFragmentCount)
-		}, rateFlag, "--keys=40000", "--warmup", detectionDelay.String())
+		}, flags...)
 	})
 	t.Run("scrub", func(t *testing.T) {
 		c := startCluster(t, nil)
@@ -166,6 +167,6 @@ func TestBackground(t *testing.T) {
 		}
 		require.NoError(t, c.WaitUntilReady(t.Context()))
 		c.evictSegments()
-		c.measure(nil, rateFlag)
+		c.measure(nil, flags...)
 	})
 }
