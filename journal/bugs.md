@@ -35,3 +35,34 @@ A process now sends no heartbeats while the map has another address for its node
 The budget was divided by the shard count of the genesis, which such a store lacks. With 256 shards the empty caches alone took
 513 MiB, and each could grow to the 512 MiB meant for all of them. The count now comes from the cluster map.
 Test: `TestRowCacheIsDividedAmongShardsWithoutGenesis`.
+
+# Bugs found by the fault harness
+
+## An aborted fragment with a lost header stayed for a day
+
+`misplaced-writes`, in simulation and on real processes: a few orphans outlived the reclamation limit. The collector learns of new
+fragments by reading the segment headers. When a header never reached its place, the fragment was in the index but was never asked
+about, until the daily full pass. A gap between headers now starts a full pass. On a large disk that pass takes longer than 15 minutes,
+so this closes the leak but does not keep the limit there. Test: `TestCollectorFindsFragmentWithLostHeader`.
+
+## A metadata server that started on a full disk spun for ever
+
+`full-disk` with `total-power-loss`. Pebble creates empty write-ahead logs even with `DisableWAL`. `Open` flushes them, and retries a failed
+flush without a pause or a limit, so the server used a core and neither started nor failed. The segment index already removed those logs
+first; both stores now do. Test: `TestOpenReturnsWhenDiskFillsUp`.
+
+## A failed open of the metadata database left a goroutine
+
+The same faults, reported by `testing/synctest`. Pebble's default compaction scheduler outlives a failed `Open`, and its constructor is not
+exported. The first fix wrapped the scheduler in the options, which is nil until `Open`, and so broke every start; it was reverted. Small
+stores now use the scheduler without a goroutine. A large one still leaks one goroutine if it replaces a store that failed late in `Open`.
+Test: `TestOpenReturnsWhenDiskFillsUp`.
+
+## False alarms, fixed in the harness
+
+- A failed simulated node was not closed, as a process would be by exiting. Its Pebble retried a compaction of a torn table without a pause,
+  and simulated time stopped.
+- Servers with a failed fsync stayed down until the end of the round, but counted as impaired only until the end of the fault.
+- The refusal of a write ID from the future was not recognized through S3, whose XML escapes the apostrophe in the message.
+- With `write_id_retention` at 48 s, a periodic pass resolved the writes in doubt. With 96 workers a pass took 20 s and gave each group of keys
+  750 ms, so some IDs expired unresolved and the runs failed as undecided. Each such write now has its own resolver; the retention is unchanged.
