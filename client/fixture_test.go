@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,12 +56,6 @@ func (f *fixture) newClient(host string, options ...client.Option) *client.Clien
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = store.Close() })
 	return store
-}
-
-func generateData(size int) []byte {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{byte(rand.Int()), byte(rand.Int()), byte(rand.Int())}).Read(data)
-	return data
 }
 
 // newStream returns a source without Len and Seek.

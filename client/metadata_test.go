@@ -16,11 +16,12 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func TestWriteIdentitiesCommitOnce(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		data := generateData(smallSize)
+		data := testutil.GenerateBytes(smallSize)
 		for key, identity := range map[string]client.Identity{"id": {WriteID: f.store.NewWriteID()}, "idempotency": {IdempotencyKey: "request 1"}} {
 			outcome, err := f.store.GetOutcome(f.ctx, bucket, key, identity)
 			require.NoError(t, err)
@@ -158,7 +159,7 @@ func TestClientFollowsARecreatedBucket(t *testing.T) {
 		_, err := f.store.Delete(f.ctx, bucket, "key", client.DeleteOptions{})
 		require.NoError(t, err)
 
-		data := generateData(smallSize)
+		data := testutil.GenerateBytes(smallSize)
 		recreateBucket := sync.OnceFunc(func() {
 			require.NoError(t, other.DeleteBucket(f.ctx, bucket))
 			_, err = f.store.Stat(f.ctx, bucket, "key")
@@ -205,8 +206,8 @@ func TestMultipartUpload(t *testing.T) {
 			require.NoError(t, err)
 			return part
 		}
-		replaced := uploadPart(1, generateData(100))
-		contents := [][]byte{generateData(stripeSize + 5), nil, generateData(7), nil}
+		replaced := uploadPart(1, testutil.GenerateBytes(100))
+		contents := [][]byte{testutil.GenerateBytes(stripeSize + 5), nil, testutil.GenerateBytes(7), nil}
 		for index, data := range contents {
 			uploadPart(1+2*index, data)
 		}
@@ -236,7 +237,7 @@ func TestMultipartUpload(t *testing.T) {
 func TestWholeReadChecksTheObjectChecksum(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		for _, size := range []int{100, 3 << 20} {
-			staged := f.stageData("key", generateData(size))
+			staged := f.stageData("key", testutil.GenerateBytes(size))
 			staged.CorruptChecksum()
 			_, err := staged.Commit(f.ctx, client.CommitOptions{})
 			require.NoError(t, err)

@@ -8,11 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func TestStaleConditionIsRejectedBeforeStaging(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		data := generateData(1 << 20)
+		data := testutil.GenerateBytes(1 << 20)
 		putIfAbsent := func(writeID client.WriteID) (info client.ObjectInfo, stagedBytes int64, err error) {
 			info, err = f.store.Put(f.ctx, bucket, "key", bytes.NewReader(data), client.PutOptions{
 				Identity: client.Identity{WriteID: writeID}, Condition: client.Condition{IfAbsent: true},

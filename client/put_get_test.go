@@ -19,11 +19,12 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func TestObjectsOfEverySizeRoundTrip(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		content := generateData(stripeSize + 1)
+		content := testutil.GenerateBytes(stripeSize + 1)
 		for _, size := range []int{0, 1, 4096, 4097, smallSize, 200_003, 1 << 20, 1<<20 + 1, stripeSize, stripeSize + 1} {
 			data := content[:size]
 			for index, source := range []io.Reader{bytes.NewReader(data), newStream(data)} {
@@ -47,7 +48,7 @@ func TestObjectsOfEverySizeRoundTrip(t *testing.T) {
 func TestReaderDeliversRanges(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		for _, size := range []int{100, 150_001, stripeSize + 300_000} {
-			data := generateData(size)
+			data := testutil.GenerateBytes(size)
 			f.putData("key", data)
 			for selected, expected := range map[client.Range][]byte{
 				{Offset: 10, Length: 5}:                  data[10:15],
@@ -96,7 +97,7 @@ func requireConcurrentReadAt(t *testing.T, reader *client.Reader, data []byte) {
 
 func TestReaderFollowsTheContractsOfIO(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		data := generateData(4100)
+		data := testutil.GenerateBytes(4100)
 		_, err := f.store.Put(f.ctx, bucket, "key", iotest.DataErrReader(iotest.HalfReader(newStream(data))), client.PutOptions{Size: 4100})
 		require.NoError(t, err)
 		reader := f.openObject("key", client.GetOptions{})
@@ -111,7 +112,7 @@ func TestReaderFollowsTheContractsOfIO(t *testing.T) {
 
 func TestFailedSourceMakesNothingVisible(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		content := generateData(stripeSize + 2<<20)
+		content := testutil.GenerateBytes(stripeSize + 2<<20)
 		for _, size := range []int{10, smallSize, len(content)} {
 			data := content[:size]
 			for _, sourceErr := range []error{io.ErrUnexpectedEOF, fmt.Errorf("connection lost: %w", io.EOF)} {
@@ -178,7 +179,7 @@ func TestBadInputIsRefused(t *testing.T) {
 
 func TestObjectsSurviveTheLossOfMServers(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		data := generateData(stripeSize + smallSize)
+		data := testutil.GenerateBytes(stripeSize + smallSize)
 		f.putData("before", data)
 		nodes := f.listStorageNodes()
 		// The second stripe is staged while two of its candidate servers have just failed.
@@ -210,7 +211,7 @@ func TestStalledTransfersStarveNoOther(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		const memoryLimit = 8 << 20
 		f.store = f.newClient("gateway", client.WithMemoryLimit(memoryLimit))
-		data := generateData(5 << 20)
+		data := testutil.GenerateBytes(5 << 20)
 		f.putData("existing", data)
 		resume := make(chan struct{})
 		var group sync.WaitGroup
@@ -243,7 +244,7 @@ func TestStalledTransfersStarveNoOther(t *testing.T) {
 
 func TestCloseInterruptsARead(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		data := generateData(8 << 20)
+		data := testutil.GenerateBytes(8 << 20)
 		f.putData("key", data)
 		f.Network.SetDefaultDelay(5 * time.Millisecond)
 		for index := range 20 {

@@ -19,6 +19,7 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/admin"
 	"github.com/curlew-genomics/cpstore/internal/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 // slackBytes covers the indexes and logs of all storage servers.
@@ -42,7 +43,7 @@ func TestLateCommitIsEitherReadableOrRefused(t *testing.T) {
 		for delay := stageTimeout - 10*time.Second; delay < stageTimeout+time.Minute; delay += 2 * time.Second {
 			delays = append(delays, delay)
 		}
-		data, results := generateData(smallSize), make([]error, len(delays))
+		data, results := testutil.GenerateBytes(smallSize), make([]error, len(delays))
 		var group sync.WaitGroup
 		for index, delay := range delays {
 			staged := f.stageData(strconv.Itoa(index), data)
@@ -51,8 +52,8 @@ func TestLateCommitIsEitherReadableOrRefused(t *testing.T) {
 				_, results[index] = staged.Commit(f.ctx, client.CommitOptions{})
 			})
 		}
-		f.stageData("abandoned", generateData(stripeSize/2)).Abandon()
-		lateUpload := f.stageData("late upload", generateData(stripeSize+1))
+		f.stageData("abandoned", testutil.GenerateBytes(stripeSize/2)).Abandon()
+		lateUpload := f.stageData("late upload", testutil.GenerateBytes(stripeSize+1))
 		require.Greater(t, f.MeasureStorageBytes(), idleBytes+2*stripeSize)
 		group.Wait()
 
@@ -92,7 +93,7 @@ func (s *seekCounter) Seek(offset int64, whence int) (int64, error) {
 
 func TestPausedPutStagesAgainAndStalledSourceKeepsItsUpload(t *testing.T) {
 	runSlowInCluster(t, func(t *testing.T, f *fixture) {
-		data := generateData(stripeSize + 2<<20)
+		data := testutil.GenerateBytes(stripeSize + 2<<20)
 		var group sync.WaitGroup
 		group.Go(func() {
 			source := newInterruptedStream(data, stripeSize+1<<20, func() { time.Sleep(2 * stageTimeout) })
@@ -124,7 +125,7 @@ func TestOneOf500ConditionalWritersWinsEachVersion(t *testing.T) {
 		condition := client.Condition{IfAbsent: true}
 		for _, size := range []int{8 << 10, 1 << 10, 8 << 10} {
 			infos, results := make([]client.ObjectInfo, writerCount), make([]error, writerCount)
-			content := generateData(size + writerCount)
+			content := testutil.GenerateBytes(size + writerCount)
 			var group sync.WaitGroup
 			for index := range writerCount {
 				group.Go(func() {
@@ -154,7 +155,7 @@ func TestOneOf500ConditionalWritersWinsEachVersion(t *testing.T) {
 func TestSlowReadOutlivesOverwriteAndDelete(t *testing.T) {
 	runSlowInCluster(t, func(t *testing.T, f *fixture) {
 		idleBytes := f.MeasureStorageBytes()
-		data := generateData(stripeSize + 1<<20)
+		data := testutil.GenerateBytes(stripeSize + 1<<20)
 		f.putData("latest", data)
 		f.putData("unrenewed", data[:smallSize])
 		reader := f.openObject("latest", client.GetOptions{})
@@ -194,7 +195,7 @@ func TestEveryWriteResolvesToOneOutcomeAfterFailover(t *testing.T) {
 		const writeCount = 300
 		f.Network.SetDefaultDelay(5 * time.Millisecond)
 		leader := f.getShardLeader("0")
-		data := generateData(8 << 10)
+		data := testutil.GenerateBytes(8 << 10)
 		f.putData("warm-up", data)
 		writeIDs, infos, results := make([]client.WriteID, writeCount), make([]client.ObjectInfo, writeCount), make([]error, writeCount)
 		var group sync.WaitGroup
@@ -247,7 +248,7 @@ func TestEveryWriteResolvesToOneOutcomeAfterFailover(t *testing.T) {
 func TestLostReplyIsNeverReportedAsUnavailable(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.putData("key", nil)
-		staged := f.stageData("key", generateData(smallSize))
+		staged := f.stageData("key", testutil.GenerateBytes(smallSize))
 		f.blockReplies()
 		for range 2 {
 			_, err := staged.Commit(f.ctx, client.CommitOptions{})
@@ -270,7 +271,7 @@ func TestLostReplyIsNeverReportedAsUnavailable(t *testing.T) {
 
 func TestReaderFollowsFragmentsThatRepairMoved(t *testing.T) {
 	runSlowInCluster(t, func(t *testing.T, f *fixture) {
-		data := generateData(1 << 20)
+		data := testutil.GenerateBytes(1 << 20)
 		f.putData("key", data)
 		reader := f.openObject("key", client.GetOptions{})
 		defer reader.Close()

@@ -17,12 +17,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func generateRun() fstest.MapFS {
-	run := fstest.MapFS{"_SUCCESS": {}, "reads.bam": {Data: generateData(3 << 20)}, "index.tsv": {Data: generateData(10)}, "index/manifest.json": {Data: generateData(10)}}
+	run := fstest.MapFS{"_SUCCESS": {}, "reads.bam": {Data: testutil.GenerateBytes(3 << 20)}, "index.tsv": {Data: testutil.GenerateBytes(10)}, "index/manifest.json": {Data: testutil.GenerateBytes(10)}}
 	for index := range 30 {
-		run[fmt.Sprintf("index/lane %d/%d.bai", index%3, index)] = &fstest.MapFile{Data: generateData(5000)}
+		run[fmt.Sprintf("index/lane %d/%d.bai", index%3, index)] = &fstest.MapFile{Data: testutil.GenerateBytes(5000)}
 	}
 	return run
 }
@@ -101,7 +102,7 @@ func TestOtherContentNeverDamagesAPublishedRun(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		run := generateRun()
 		changed, extended, reduced := maps.Clone(run), maps.Clone(run), maps.Clone(run)
-		changed["index.tsv"], extended["extra"] = &fstest.MapFile{Data: generateData(10)}, &fstest.MapFile{}
+		changed["index.tsv"], extended["extra"] = &fstest.MapFile{Data: testutil.GenerateBytes(10)}, &fstest.MapFile{}
 		delete(reduced, "_SUCCESS")
 		variants := []fstest.MapFS{run, run, changed, extended, reduced}
 		var directories []string
@@ -186,11 +187,11 @@ func TestPutFileRefusesAFileThatChanges(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		// Without a budget there is no pipelining, so the first Progress call precedes the rest of the read.
 		store := f.newClient("unpipelined", client.WithMemoryLimit(0))
-		data, path := generateData(3<<20), filepath.Join(t.TempDir(), "file")
+		data, path := testutil.GenerateBytes(3<<20), filepath.Join(t.TempDir(), "file")
 		for _, changedSize := range []int{len(data) - 1, len(data), len(data) + 1} {
 			require.NoError(t, os.WriteFile(path, data, 0o600))
 			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
-			changeFile := sync.OnceFunc(func() { assert.NoError(t, os.WriteFile(path, generateData(changedSize), 0o600)) })
+			changeFile := sync.OnceFunc(func() { assert.NoError(t, os.WriteFile(path, testutil.GenerateBytes(changedSize), 0o600)) })
 			_, err := store.PutFile(f.ctx, bucket, "key", path, client.PutOptions{Progress: func(int64) { changeFile() }})
 			require.ErrorIs(t, err, client.ErrFileChanged)
 		}
@@ -200,12 +201,12 @@ func TestPutFileRefusesAFileThatChanges(t *testing.T) {
 
 func TestFailedGetFileKeepsThePreviousFile(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		data, directory := generateData(3<<20), t.TempDir()
+		data, directory := testutil.GenerateBytes(3<<20), t.TempDir()
 		f.putData("key", data)
 		_, err := f.store.GetFile(f.ctx, bucket, "key", filepath.Join(directory, "file"), client.GetOptions{})
 		require.NoError(t, err)
 
-		f.putData("key", generateData(3<<20))
+		f.putData("key", testutil.GenerateBytes(3<<20))
 		ctx, cancel := context.WithCancel(f.ctx)
 		defer cancel()
 		_, err = f.store.GetFile(ctx, bucket, "key", filepath.Join(directory, "file"), client.GetOptions{Progress: func(int64) { cancel() }})

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 // testBucketID is the first bucket that a test creates.
@@ -53,11 +54,11 @@ func TestDuplicateCreationDoesNotRestoreDeletedBucket(t *testing.T) {
 	accepted := &protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{1}}
 	require.NoError(t, f.createBucket(accepted))
 	refused := &protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{2}, KnownEpoch: f.Epoch()}
-	requireCode(t, protocol.Code_BUCKET_EXISTS, f.createBucket(refused))
+	testutil.RequireCode(t, protocol.Code_BUCKET_EXISTS, f.createBucket(refused))
 	f.advanceDeletion(f.beginDeletion(0), false)
 
 	require.NoError(t, f.createBucket(accepted))
-	requireCode(t, protocol.Code_BUCKET_EXISTS, f.createBucket(refused))
+	testutil.RequireCode(t, protocol.Code_BUCKET_EXISTS, f.createBucket(refused))
 	require.Nil(t, f.BucketByName("runs"))
 
 	require.NoError(t, f.createBucket(&protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{3}, KnownEpoch: f.Epoch()}))
@@ -109,14 +110,14 @@ func TestKeyLifecycle(t *testing.T) {
 	epoch := f.Epoch()
 	require.NoError(t, f.createKey(key))
 	require.Equal(t, epoch, f.Epoch())
-	requireCode(t, protocol.Code_ALREADY_EXISTS, f.createKey(&protocol.AccessKey{Id: "reader", Secret: testSecret, IsAdmin: true}))
+	testutil.RequireCode(t, protocol.Code_ALREADY_EXISTS, f.createKey(&protocol.AccessKey{Id: "reader", Secret: testSecret, IsAdmin: true}))
 
 	require.NoError(t, f.revokeKey("reader"))
 	require.NoError(t, f.revokeKey("reader"))
-	requireCode(t, protocol.Code_ALREADY_EXISTS, f.createKey(key))
+	testutil.RequireCode(t, protocol.Code_ALREADY_EXISTS, f.createKey(key))
 	require.True(t, f.Key("reader").IsRevoked)
 	require.Empty(t, f.Key("reader").Secret)
-	requireCode(t, protocol.Code_NOT_FOUND, f.revokeKey("absent"))
+	testutil.RequireCode(t, protocol.Code_NOT_FOUND, f.revokeKey("absent"))
 }
 
 func TestLastAdministratorKeyCannotBeRevoked(t *testing.T) {
@@ -153,11 +154,11 @@ func TestSettingsUpdateIsConditionalOnEpoch(t *testing.T) {
 	require.NoError(t, f.commit(first))
 	require.NoError(t, f.commit(first))
 	require.NoError(t, f.commit(newUpdate(func(s *protocol.Settings) { s.RepairDelayMs = 7000 })))
-	requireCode(t, protocol.Code_PRECONDITION_FAILED, f.commit(first))
+	testutil.RequireCode(t, protocol.Code_PRECONDITION_FAILED, f.commit(first))
 	require.EqualValues(t, 7000, f.Settings().RepairDelayMs)
 
 	require.ErrorContains(t, f.commit(newUpdate(func(s *protocol.Settings) { s.ShardCount++ })), "shard_count was fixed at 4")
-	requireCode(t, protocol.Code_INVALID_ARGUMENT, f.commit(func(d *draft) error { return d.updateSettings(nil) }))
+	testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, f.commit(func(d *draft) error { return d.updateSettings(nil) }))
 }
 
 func TestDrainRequiresEnoughRemainingMachines(t *testing.T) {
@@ -170,8 +171,8 @@ func TestDrainRequiresEnoughRemainingMachines(t *testing.T) {
 	require.ErrorContains(t, f.drainNode("storage-2"), "would leave 2 usable storage machines")
 	require.ErrorContains(t, f.drainDisk(2), "2+1 coding requires 3")
 	require.ErrorContains(t, f.drainNode("metadata-01"), "replica_count is 3")
-	requireCode(t, protocol.Code_NOT_FOUND, f.drainNode("absent"))
-	requireCode(t, protocol.Code_NOT_FOUND, f.drainDisk(99))
+	testutil.RequireCode(t, protocol.Code_NOT_FOUND, f.drainNode("absent"))
+	testutil.RequireCode(t, protocol.Code_NOT_FOUND, f.drainDisk(99))
 
 	require.NoError(t, f.drainNode("storage-1"))
 	require.NoError(t, f.drainNode("storage-1"))

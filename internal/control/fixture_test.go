@@ -104,8 +104,3 @@ func (f *mapFixture) plan(observed *observation) {
 		return nil
 	}))
 }
-
-func requireCode(t require.TestingT, expected protocol.Code, err error) {
-	require.Error(t, err)
-	require.Equal(t, expected, protocol.GetCode(err), err.Error())
-}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func TestDeletedBucketsDoNotExhaustTheMap(t *testing.T) {
@@ -70,6 +71,6 @@ func TestDeletedBucketsDoNotExhaustTheMap(t *testing.T) {
 		require.False(t, other.IsBucketDeleted(other.BucketByName("kept").Id))
 	}
 	d := newDraft(view.Delta(0))
-	requireCode(t, protocol.Code_PRECONDITION_FAILED, d.createBucket(first, 1))
+	testutil.RequireCode(t, protocol.Code_PRECONDITION_FAILED, d.createBucket(first, 1))
 	require.ErrorContains(t, d.createBucket(&protocol.CreateBucketRequest{Name: "write-once", RequestId: []byte{2}}, 1), "write-once")
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func encodeMessage(t require.TestingT, message rpc.Message) []byte {
@@ -53,14 +54,14 @@ func TestMapIsRedactedByCaller(t *testing.T) {
 	}
 	require.Equal(t, testSecret, f.Key("reader").Secret, "redaction modified the shared record")
 	_, err := p.watch(t.Context(), new(protocol.WatchMapRequest), "revoked")
-	requireCode(t, protocol.Code_UNAUTHENTICATED, err)
+	testutil.RequireCode(t, protocol.Code_UNAUTHENTICATED, err)
 }
 
 func TestWatchWaitsForAChangeOrItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, p := newMapFixture(t), newPublisher()
 		_, err := p.watch(t.Context(), &protocol.WatchMapRequest{WaitMs: 1}, protocol.NodeKeyID)
-		requireCode(t, protocol.Code_UNAVAILABLE, err)
+		testutil.RequireCode(t, protocol.Code_UNAVAILABLE, err)
 
 		p.publish(f.View)
 		start := time.Now()

@@ -2,7 +2,6 @@ package repair_test
 
 import (
 	"bytes"
-	"crypto/rand"
 	"fmt"
 	"io"
 	"os"
@@ -19,6 +18,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/internal/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 const (
@@ -57,14 +57,8 @@ func runWithCluster(t *testing.T, configure func(*simcluster.Options), test func
 	})
 }
 
-func generateBytes(size int) []byte {
-	content := make([]byte, size)
-	rand.Read(content)
-	return content
-}
-
 func (f *fixture) putObject(key string, size int) {
-	f.objects[key] = generateBytes(size)
+	f.objects[key] = testutil.GenerateBytes(size)
 	_, err := f.store.Put(f.t.Context(), bucket, key, bytes.NewReader(f.objects[key]), client.PutOptions{})
 	require.NoError(f.t, err)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func isDegraded(status *admin.Status) bool { return status.DegradedStripeCount > 0 }
@@ -113,7 +114,7 @@ func TestMostEndangeredStripesAreRepairedFirst(t *testing.T) {
 
 func TestDrainMovesVersionsUploadsAndGarbage(t *testing.T) {
 	runWithCluster(t, func(options *simcluster.Options) { options.StorageCount = 6 }, func(t *testing.T, f *fixture) {
-		ctx, partContent := t.Context(), generateBytes(objectBytes)
+		ctx, partContent := t.Context(), testutil.GenerateBytes(objectBytes)
 		upload, err := f.store.CreateUpload(ctx, bucket, "upload", client.UploadOptions{})
 		require.NoError(t, err)
 		staged, err := f.store.StagePart(ctx, bucket, "upload", upload.UploadID, 1, bytes.NewReader(partContent), client.PartOptions{})

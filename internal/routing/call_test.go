@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 const electionTime = 500 * time.Millisecond
@@ -67,7 +68,7 @@ func TestGiveUpDistinguishesUnknownOutcome(t *testing.T) {
 		router := cluster.newConnectedRouter()
 		cluster.network.Stall(getHostName(1))
 		_, err := propose(router, time.Second)
-		requireCode(t, protocol.Code_OUTCOME_UNKNOWN, err)
+		testutil.RequireCode(t, protocol.Code_OUTCOME_UNKNOWN, err)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.NotErrorIs(t, err, &protocol.Error{Code: protocol.Code_UNAVAILABLE})
 
@@ -77,7 +78,7 @@ func TestGiveUpDistinguishesUnknownOutcome(t *testing.T) {
 		cluster.network.Resume(getHostName(1))
 		time.Sleep(time.Second)
 		_, err = propose(router, time.Minute)
-		requireCode(t, protocol.Code_UNAVAILABLE, err)
+		testutil.RequireCode(t, protocol.Code_UNAVAILABLE, err)
 		require.False(t, MayHaveTakenEffect(err))
 		require.ErrorContains(t, err, "connection refused")
 	})
@@ -95,10 +96,10 @@ func TestRefusalAfterUnansweredTryIsUncertain(t *testing.T) {
 		}
 		router := cluster.newConnectedRouter()
 		_, err := propose(router, time.Minute)
-		requireCode(t, protocol.Code_PERMISSION_DENIED, err)
+		testutil.RequireCode(t, protocol.Code_PERMISSION_DENIED, err)
 		require.True(t, MayHaveTakenEffect(err))
 		_, err = propose(router, time.Minute)
-		requireCode(t, protocol.Code_PERMISSION_DENIED, err)
+		testutil.RequireCode(t, protocol.Code_PERMISSION_DENIED, err)
 		require.False(t, MayHaveTakenEffect(err))
 	})
 }
@@ -128,7 +129,7 @@ func TestStaleMapIsRetriedUntilBucketIsDeleted(t *testing.T) {
 			cluster.publish(&protocol.ClusterMap{Epoch: 2, BaseEpoch: 1, Buckets: []*protocol.Bucket{{Epoch: 2, Id: 1, Name: "runs", IsDeleted: true}}})
 		})
 		_, err := propose(router, time.Minute)
-		requireCode(t, protocol.Code_BUCKET_NOT_FOUND, err)
+		testutil.RequireCode(t, protocol.Code_BUCKET_NOT_FOUND, err)
 		require.False(t, MayHaveTakenEffect(err))
 		require.GreaterOrEqual(t, time.Since(startTime), time.Second)
 	})
@@ -138,7 +139,7 @@ func TestWrongSecretIsNotRetriedForever(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		router := cluster.newRouter(rpc.Credential{KeyID: "user", Secret: "wrong"}, 1, 2, 3)
 		_, err := propose(router, time.Minute)
-		requireCode(t, protocol.Code_UNAUTHENTICATED, err)
+		testutil.RequireCode(t, protocol.Code_UNAUTHENTICATED, err)
 		_, err = router.Refresh(t.Context())
 		require.ErrorContains(t, err, "wrong secret")
 	})
@@ -177,6 +178,6 @@ func TestCallShardsStopsAtFinalError(t *testing.T) {
 			}
 			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "deleted")
 		})
-		requireCode(t, protocol.Code_BUCKET_NOT_FOUND, err)
+		testutil.RequireCode(t, protocol.Code_BUCKET_NOT_FOUND, err)
 	})
 }

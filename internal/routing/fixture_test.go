@@ -155,12 +155,6 @@ func propose(router *Router, timeout time.Duration) (nodeID uint32, err error) {
 	return response.LeaderNodeId, err
 }
 
-func requireCode(t *testing.T, expected protocol.Code, err error) {
-	t.Helper()
-	require.Error(t, err)
-	require.Equal(t, expected, protocol.GetCode(err), "error: %v", err)
-}
-
 // runWithEachFault runs test for each way in which a host can fail.
 func runWithEachFault(t *testing.T, test func(t *testing.T, cluster *fakeCluster, failNode func(nodeID uint32))) {
 	for name, inject := range map[string]func(*simnet.Network, string){

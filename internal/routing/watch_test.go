@@ -11,6 +11,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func newKeyDelta(epoch uint64, isRevoked bool) *protocol.ClusterMap {
@@ -77,7 +78,7 @@ func TestGetSecrets(t *testing.T) {
 		startTime := time.Now()
 		for range 11 {
 			_, err = router.GetSecrets(t.Context(), "other")
-			requireCode(t, protocol.Code_UNAUTHENTICATED, err)
+			testutil.RequireCode(t, protocol.Code_UNAUTHENTICATED, err)
 		}
 		require.GreaterOrEqual(t, time.Since(startTime), 10*lazyRefreshInterval)
 
@@ -87,7 +88,7 @@ func TestGetSecrets(t *testing.T) {
 
 		cluster.leaderID.Store(0)
 		_, err = router.GetSecrets(t.Context(), "other")
-		requireCode(t, protocol.Code_UNAVAILABLE, err)
+		testutil.RequireCode(t, protocol.Code_UNAVAILABLE, err)
 		secrets, err = router.GetSecrets(t.Context(), rpc.NodeKeyID)
 		require.NoError(t, err)
 		require.Equal(t, []string{nodeCredential.Secret}, secrets)
@@ -99,7 +100,7 @@ func TestWaitForViewReportsWhyItFailed(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		_, err := cluster.newRouter(nodeCredential, 9).WaitForView(ctx, 0)
-		requireCode(t, protocol.Code_UNAVAILABLE, err)
+		testutil.RequireCode(t, protocol.Code_UNAVAILABLE, err)
 		require.ErrorContains(t, err, getAddress(9))
 	})
 }

@@ -3,7 +3,6 @@ package rpc
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"sync"
 	"testing"
@@ -15,14 +14,14 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/simnet"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func TestConcurrentCallsReturnTheirOwnBytes(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, isTLS bool) {
 		f := startLoopback(t, isTLS)
 		pool := f.newPool(t)
-		data := make([]byte, MaxPayloadBytes)
-		rand.Read(data)
+		data := testutil.GenerateBytes(MaxPayloadBytes)
 		sizes := []int{0, 1, copiedPayloadBytes, copiedPayloadBytes + 1, recordBytes, 3*recordBytes - 1, readBufferBytes + 1, 1 << 20, MaxPayloadBytes - 100}
 		var callers sync.WaitGroup
 		for callerIndex := range 6 {
@@ -90,7 +89,7 @@ func TestErrorsKeepCodeAndHint(t *testing.T) {
 	runSimulated(t, ServerOptions{}, func(t *testing.T, f *fixture, _ *simnet.Network) {
 		pool := f.newPool(t)
 		_, err := pool.Call(t.Context(), f.address, Request{Method: methodCustom})
-		requireCode(t, protocol.Code_UNAVAILABLE, err)
+		testutil.RequireCode(t, protocol.Code_UNAVAILABLE, err)
 		Handle(f.server, methodCustom, AccessKey, func(context.Context, *Call, *testMessage) (Message, error) {
 			return nil, fmt.Errorf("shard 3: %w", &protocol.Error{Code: protocol.Code_NOT_LEADER, Message: "not leader", LeaderNodeId: 7})
 		})
@@ -98,7 +97,7 @@ func TestErrorsKeepCodeAndHint(t *testing.T) {
 		require.True(t, err.(*protocol.Error).EqualVT(&protocol.Error{Code: protocol.Code_NOT_LEADER, Message: "shard 3: not leader", LeaderNodeId: 7})) //nolint:errorlint // The reply is not wrapped.
 
 		_, err = pool.Call(t.Context(), f.address, Request{Method: methodEcho, Payload: [][]byte{make([]byte, MaxPayloadBytes+1)}})
-		requireCode(t, protocol.Code_INVALID_ARGUMENT, err)
+		testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, err)
 		_, err = pool.Call(t.Context(), f.address, Request{Method: methodEcho, Message: &protocol.RevokeKeyRequest{Id: "wrong wire type"}})
 		require.ErrorContains(t, err, "malformed WRITE_FRAGMENT request")
 		_, err = pool.Call(t.Context(), f.address, Request{Method: methodRead, Message: &testMessage{KnownEpoch: MaxPayloadBytes + 1}})

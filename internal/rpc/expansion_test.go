@@ -10,6 +10,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/simnet"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func newCommitRequest(part *protocol.Part, partCount int) *protocol.ProposeRequest {
@@ -36,7 +37,7 @@ func TestRequestThatExpandsIsRefusedBeforeDecoding(t *testing.T) {
 			{Command: &protocol.Command{Operation: emptyIDs}}, unknownField,
 		} {
 			err := send(request)
-			requireCode(t, protocol.Code_INVALID_ARGUMENT, err)
+			testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, err)
 			require.ErrorContains(t, err, "the limit")
 		}
 	})

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"bytes"
-	"crypto/rand"
 	"os"
 	"path/filepath"
 	"sync"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/simnet"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 // serveFile makes methodCustom reply with known_epoch bytes of a file from offset 1. unreleased counts the open ranges.
@@ -33,8 +33,7 @@ func (f *fixture) serveFile(t *testing.T, content []byte) (unreleased *sync.Wait
 }
 
 func TestFileRepliesInterleaveWithOthers(t *testing.T) {
-	f, content := startLoopback(t, false), make([]byte, MaxPayloadBytes+1)
-	rand.Read(content)
+	f, content := startLoopback(t, false), testutil.GenerateBytes(MaxPayloadBytes+1)
 	unreleased, pool := f.serveFile(t, content), f.newPool(t)
 	var callers sync.WaitGroup
 	for _, size := range []int{1, copiedPayloadBytes, 1 << 20, 1<<20 + 1, MaxPayloadBytes, MaxPayloadBytes - 1} {
@@ -58,9 +57,9 @@ func TestInvalidFileReplyFailsAndIsReleased(t *testing.T) {
 	f := startLoopback(t, false)
 	unreleased, pool := f.serveFile(t, make([]byte, 1000)), f.newPool(t)
 	_, err := pool.Call(t.Context(), f.address, Request{Method: methodCustom, Message: &testMessage{KnownEpoch: MaxPayloadBytes + 1}})
-	requireCode(t, protocol.Code_INTERNAL, err)
+	testutil.RequireCode(t, protocol.Code_INTERNAL, err)
 	_, err = pool.Call(t.Context(), f.address, Request{Method: methodCustom, Message: &testMessage{KnownEpoch: 2000}})
-	requireCode(t, protocol.Code_OUTCOME_UNKNOWN, err)
+	testutil.RequireCode(t, protocol.Code_OUTCOME_UNKNOWN, err)
 	f.server.Close()
 	unreleased.Wait()
 }

@@ -105,12 +105,6 @@ func runWithAndWithoutTLS(t *testing.T, test func(t *testing.T, isTLS bool)) {
 	t.Run("tls", func(t *testing.T) { test(t, true) })
 }
 
-func requireCode(t testing.TB, expected protocol.Code, err error) {
-	t.Helper()
-	require.Error(t, err)
-	require.Equal(t, expected, protocol.GetCode(err), "error: %v", err)
-}
-
 // runSimulated runs test in virtual time, with the server on host "server" and pools on host "client".
 func runSimulated(t *testing.T, options ServerOptions, test func(t *testing.T, f *fixture, network *simnet.Network)) {
 	synctest.Test(t, func(t *testing.T) {

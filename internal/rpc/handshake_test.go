@@ -11,6 +11,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/simnet"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func TestHandshakeRefusals(t *testing.T) {
@@ -34,11 +35,11 @@ func TestHandshakeRefusals(t *testing.T) {
 			changed := *f
 			change(&changed.poolOptions)
 			err := f.callEcho(changed.newPool(t))
-			requireCode(t, protocol.Code_UNAUTHENTICATED, err)
+			testutil.RequireCode(t, protocol.Code_UNAUTHENTICATED, err)
 			require.ErrorContains(t, err, expectedText)
 		}
 		f.poolOptions.Credential = newCredential("unverifiable")
-		requireCode(t, protocol.Code_UNAVAILABLE, f.callEcho(f.newPool(t)))
+		testutil.RequireCode(t, protocol.Code_UNAVAILABLE, f.callEcho(f.newPool(t)))
 	})
 }
 
@@ -73,7 +74,7 @@ func TestAccessClassesAndCloseConnections(t *testing.T) {
 				if access <= highestAccess {
 					require.NoError(t, err)
 				} else {
-					requireCode(t, protocol.Code_PERMISSION_DENIED, err)
+					testutil.RequireCode(t, protocol.Code_PERMISSION_DENIED, err)
 				}
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/buffer"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/simnet"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 const testMemoryBytes = 32 << 20
@@ -56,7 +57,7 @@ func TestOverloadSparesNodeTrafficAndPings(t *testing.T) {
 		}
 		require.InDelta(t, testMemoryBytes, f.server.requestBytes.Load(), 256<<10)
 		_, err := pool.Call(t.Context(), f.address, small)
-		requireCode(t, protocol.Code_OVERLOADED, err)
+		testutil.RequireCode(t, protocol.Code_OVERLOADED, err)
 		require.NoError(t, f.callEcho(pool))
 
 		f.poolOptions.Credential = newCredential(NodeKeyID)
@@ -65,7 +66,7 @@ func TestOverloadSparesNodeTrafficAndPings(t *testing.T) {
 		require.NoError(t, <-raftResult)
 
 		_, err = pool.Call(t.Context(), f.address, large)
-		requireCode(t, protocol.Code_OVERLOADED, err)
+		testutil.RequireCode(t, protocol.Code_OVERLOADED, err)
 		_, largeResult := f.startCall(pool, large)
 		time.Sleep(admissionTimeout / 2)
 		require.True(t, pool.IsResponsive(f.address))
@@ -81,7 +82,7 @@ func TestConnectionLimitSparesNodes(t *testing.T) {
 		first := f.newPool(t)
 		require.NoError(t, f.callEcho(first))
 		err := f.callEcho(f.newPool(t))
-		requireCode(t, protocol.Code_UNAVAILABLE, err)
+		testutil.RequireCode(t, protocol.Code_UNAVAILABLE, err)
 		require.ErrorContains(t, err, "limit of 1 connections")
 		first.Close()
 		synctest.Wait()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/simnet"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func TestSilentServerBecomesUnresponsiveAndThenFails(t *testing.T) {
@@ -23,8 +24,8 @@ func TestSilentServerBecomesUnresponsiveAndThenFails(t *testing.T) {
 		require.True(t, pool.IsResponsive(f.address))
 		time.Sleep(100 * time.Millisecond)
 		require.False(t, pool.IsResponsive(f.address))
-		requireCode(t, protocol.Code_OUTCOME_UNKNOWN, <-sentResult)
-		requireCode(t, protocol.Code_UNAVAILABLE, <-truncatedResult)
+		testutil.RequireCode(t, protocol.Code_OUTCOME_UNKNOWN, <-sentResult)
+		testutil.RequireCode(t, protocol.Code_UNAVAILABLE, <-truncatedResult)
 		require.Equal(t, failureCheckCount*pingInterval, time.Since(startTime))
 
 		network.Resume("server")
@@ -92,14 +93,14 @@ func TestReconnectAfterReset(t *testing.T) {
 		_, result := f.startCall(pool, Request{Method: methodCustom})
 		call := <-calls
 		network.ResetConnections("server")
-		requireCode(t, protocol.Code_OUTCOME_UNKNOWN, <-result)
+		testutil.RequireCode(t, protocol.Code_OUTCOME_UNKNOWN, <-result)
 		<-call.Context().Done()
 		call.Reply(nil)
 		require.NoError(t, f.callEcho(pool))
 
 		network.Crash("server")
 		synctest.Wait()
-		requireCode(t, protocol.Code_UNAVAILABLE, f.callEcho(pool))
+		testutil.RequireCode(t, protocol.Code_UNAVAILABLE, f.callEcho(pool))
 		require.False(t, pool.IsResponsive(f.address))
 		require.Zero(t, f.server.requestBytes.Load()+f.server.replyBytes.Load())
 	})

@@ -18,6 +18,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/s3"
 	"github.com/curlew-genomics/cpstore/internal/s3/sigv4"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 var readWriteGrant = admin.Grant{Bucket: bucket, CanRead: true, CanWrite: true}
@@ -101,7 +102,7 @@ func TestRefusesUnsignedHeader(t *testing.T) {
 
 func TestRevocationStopsTransfersInProgress(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		content := generateBytes(16 << 20)
+		content := testutil.GenerateBytes(16 << 20)
 		f.put("/runs/large", content)
 		user := f.withGrants(readWriteGrant)
 		upload := user.dial().sendHeader("PUT /runs/key", "Content-Length: 4").sendBytes([]byte("ab"))

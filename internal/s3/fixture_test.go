@@ -258,12 +258,6 @@ func (f *fixture) stageUpload(path string, parts [][]byte, headers ...string) st
 	return upload
 }
 
-func generateBytes(size int) []byte {
-	content := make([]byte, size)
-	rand.Read(content)
-	return content
-}
-
 func computeETag(content []byte) string { return fmt.Sprintf(`"%x"`, md5.Sum(content)) }
 
 func computeChecksum(algorithm *digest.Algorithm, content []byte) string {

@@ -20,6 +20,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/s3/chunked/chunkedtest"
 	"github.com/curlew-genomics/cpstore/internal/s3/digest"
 	"github.com/curlew-genomics/cpstore/internal/s3/sigv4"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func TestTrailerUploadStoresOnlyTheContent(t *testing.T) {
@@ -38,7 +39,7 @@ func TestRacingPutsIfAbsentHaveOneWinner(t *testing.T) {
 		contents, statuses := make([][]byte, racerCount), make([]int, racerCount)
 		var racers sync.WaitGroup
 		for index := range racerCount {
-			contents[index] = generateBytes(64 << 10)
+			contents[index] = testutil.GenerateBytes(64 << 10)
 			racers.Go(func() {
 				statuses[index] = f.viaGateway(index).send("PUT /runs/key", contents[index], "If-None-Match: *").status
 			})
@@ -143,10 +144,10 @@ func TestRangeAtEndIsInvalid(t *testing.T) {
 func TestResendingPartDuringCompletion(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		f.cluster.Network.SetDefaultDelay(time.Millisecond)
-		first := generateBytes(minPartSize)
+		first := testutil.GenerateBytes(minPartSize)
 		// Each delay starts the completion at another point of the part's upload.
 		for delay := time.Duration(0); delay < 24*time.Millisecond; delay += 4 * time.Millisecond {
-			last := generateBytes(64 << 10)
+			last := testutil.GenerateBytes(64 << 10)
 			upload := f.stageUpload("/runs/key", [][]byte{first, last})
 			lastReply := make(chan reply)
 			go func() {
@@ -190,7 +191,7 @@ func (f *fixture) sendChunks(path, mode string, content []byte, trailer string, 
 func TestSignedChunksStoreOnlyTheContent(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		for _, size := range []int{0, 1, 128 << 10, 1<<20 + 1} {
-			content := generateBytes(size)
+			content := testutil.GenerateBytes(size)
 			trailer := "x-amz-checksum-crc32:" + computeChecksum(digest.CRC32, content)
 			for mode, trailer := range map[string]string{sigv4.StreamingSigned: "", sigv4.StreamingSignedTrailer: trailer, sigv4.StreamingUnsignedTrailer: trailer} {
 				require.Equal(f, computeETag(content), f.sendChunks("/runs/"+mode, mode, content, trailer, nil).requireOK().header.Get("ETag"))

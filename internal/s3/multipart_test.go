@@ -13,11 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/s3/digest"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func TestRepeatedCompletionReturnsFirstResult(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		parts := [][]byte{generateBytes(minPartSize), generateBytes(100)}
+		parts := [][]byte{testutil.GenerateBytes(minPartSize), testutil.GenerateBytes(100)}
 		upload := f.stageUpload("/runs/key", parts, "Content-Type: application/x-bam", "X-Amz-Meta-Lane: 1", "X-Amz-Tagging: qc=pass")
 		f.requireAbsent("/runs/key")
 		first := f.send("POST "+upload, formatCompletion(parts...), "If-None-Match: *", invocationHeader).requireOK()
@@ -60,7 +61,7 @@ func TestRefusesInvalidCompletions(t *testing.T) {
 
 func TestMultipartChecksums(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		parts := [][]byte{generateBytes(minPartSize), generateBytes(100)}
+		parts := [][]byte{testutil.GenerateBytes(minPartSize), testutil.GenerateBytes(100)}
 		content := slices.Concat(parts...)
 		firstHash, secondHash := digest.SHA256.New(), digest.SHA256.New()
 		firstHash.Write(parts[0])
@@ -94,7 +95,7 @@ func TestOpenUploadOutlivesReclamation(t *testing.T) {
 		t.Skip("simulates 20 minutes")
 	}
 	runWithGateways(t, func(f *fixture) {
-		part := generateBytes(64 << 10)
+		part := testutil.GenerateBytes(64 << 10)
 		upload := f.stageUpload("/runs/key", [][]byte{part})
 		time.Sleep(20 * time.Minute)
 		f.send("POST "+upload, formatCompletion(part)).requireOK()
@@ -104,7 +105,7 @@ func TestOpenUploadOutlivesReclamation(t *testing.T) {
 
 func TestCopiesRangesIntoParts(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		source := generateBytes(minPartSize + 1000)
+		source := testutil.GenerateBytes(minPartSize + 1000)
 		f.put("/runs/a%2Bb%20%3F", source)
 		upload, sourceHeader := f.createUpload("/runs/key"), "X-Amz-Copy-Source: /runs/a%2Bb+%3F?versionId=null"
 		f.put(upload+"&partNumber=1", nil, sourceHeader, "X-Amz-Copy-Source-If-Match: "+computeETag(source))

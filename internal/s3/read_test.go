@@ -16,6 +16,7 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/s3/sigv4"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func TestRanges(t *testing.T) {
@@ -67,7 +68,7 @@ func TestReadConditions(t *testing.T) {
 
 func TestNativeAndS3ObjectsAreInterchangeable(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		content := generateBytes(17 << 20)
+		content := testutil.GenerateBytes(17 << 20)
 		_, err := f.store.Put(f.Context(), bucket, "native", bytes.NewReader(content), client.PutOptions{
 			UserMetadata:   map[string]string{"Sample": "é", "note": "a\r\nSet-Cookie: b", "not a token": "c"},
 			SystemMetadata: map[string]string{"Content-Type": "application/x-bam", "Set-Cookie": "d"},
@@ -97,7 +98,7 @@ func TestNativeAndS3ObjectsAreInterchangeable(t *testing.T) {
 
 func TestUnreadableDataIsAnError(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		f.put("/runs/key", generateBytes(64<<20))
+		f.put("/runs/key", testutil.GenerateBytes(64<<20))
 		response, err := http.ReadResponse(f.dial().sendHeader("GET /runs/key").reader, nil)
 		require.NoError(f, err)
 		defer response.Body.Close()
@@ -127,7 +128,7 @@ func (f *fixture) countFinishedRequests(operation string) float64 {
 
 func TestDownloadKeepsItsVersionAndEndsWhenAbandoned(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		content := generateBytes(17 << 20)
+		content := testutil.GenerateBytes(17 << 20)
 		f.put("/runs/key", content)
 		slow, abandoned := f.dial().sendHeader("GET /runs/key", "Range: bytes=0-"), f.dial().sendHeader("GET /runs/key")
 		time.Sleep(time.Second)

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func TestUnsupportedFeaturesAreNotImplemented(t *testing.T) {
@@ -76,7 +78,7 @@ func TestRefusesInputPastLimits(t *testing.T) {
 
 func TestLargeTransfersAreLimited(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		small, large := generateBytes(256<<10), generateBytes(256<<10+1)
+		small, large := testutil.GenerateBytes(256<<10), testutil.GenerateBytes(256<<10+1)
 		f.put("/runs/large", large)
 		var stalled *rawConnection
 		for range 2048 {
@@ -114,7 +116,7 @@ func TestLargeXMLBodiesShareBudget(t *testing.T) {
 func TestClosesStalledConnections(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		const size = 16 << 20
-		f.put("/runs/key", generateBytes(size))
+		f.put("/runs/key", testutil.GenerateBytes(size))
 		connections := map[string]*rawConnection{
 			"silent":           f.dial(),
 			"partial header":   f.dial().sendBytes([]byte("GET / HTTP/1.1\r\n")),
@@ -136,7 +138,7 @@ func TestClosesStalledConnections(t *testing.T) {
 func TestSlowUploadsOutliveStageTimeout(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		const pauseCount = 14
-		small, large := generateBytes(64<<10), generateBytes(16<<20+2*pauseCount)
+		small, large := testutil.GenerateBytes(64<<10), testutil.GenerateBytes(16<<20+2*pauseCount)
 		upload := f.createUpload("/runs/multipart")
 		contents := map[string][]byte{"/runs/small": small, "/runs/large": large, upload + "&partNumber=1": large}
 		connections := map[string]*rawConnection{}

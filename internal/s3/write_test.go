@@ -20,6 +20,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/s3/digest"
 	"github.com/curlew-genomics/cpstore/internal/s3/sigv4"
 	"github.com/curlew-genomics/cpstore/internal/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 const invocationHeader = "Amz-Sdk-Invocation-Id: 8b1f6e0c-1d5a-4c57-9a55-3f0c6a2f7d11"
@@ -34,7 +35,7 @@ func (f *fixture) getLeader(key string) *simcluster.Node {
 func TestVerifiesDeclaredDigestsBeforeCommit(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		for _, size := range []int{10, 1 << 20} {
-			old, content := generateBytes(size), generateBytes(size)
+			old, content := testutil.GenerateBytes(size), testutil.GenerateBytes(size)
 			f.put("/runs/key", old)
 			upload := f.stageUpload("/runs/parts", [][]byte{old})
 			for _, path := range []string{"/runs/key", upload + "&partNumber=1"} {
@@ -63,7 +64,7 @@ func TestVerifiesDeclaredDigestsBeforeCommit(t *testing.T) {
 
 func TestReturnsChecksumsOfWholeObjectsOnly(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		content := generateBytes(300 << 10)
+		content := testutil.GenerateBytes(300 << 10)
 		for _, algorithm := range digest.Algorithms {
 			expected := computeChecksum(algorithm, content)
 			request := f.newRequest("PUT /runs/key", content, algorithm.Header+": "+expected)
@@ -79,7 +80,7 @@ func TestTruncatedUploadIsNeverVisible(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		// One size is inline, one is a stripe, and one spans several stripes.
 		for _, size := range []int{10, 64 << 10, 17 << 20} {
-			content := generateBytes(size)
+			content := testutil.GenerateBytes(size)
 			for framing, body := range map[string][]byte{
 				"Content-Length: " + strconv.Itoa(size+1): content,
 				"Transfer-Encoding: chunked":              fmt.Appendf(nil, "%x\r\n%s\r\n", size, content),
@@ -101,7 +102,7 @@ func TestTruncatedUploadIsNeverVisible(t *testing.T) {
 
 func TestRetriesCommitOnce(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		content := generateBytes(64 << 10)
+		content := testutil.GenerateBytes(64 << 10)
 		for _, identity := range []string{invocationHeader, "X-Cpstore-Write-Id: " + f.store.NewWriteID().String()} {
 			first := f.put("/runs/key", content, identity, "If-None-Match: *")
 			time.Sleep(time.Second)
@@ -164,7 +165,7 @@ func TestRidesOutLeaderFailure(t *testing.T) {
 				path, condition := fmt.Sprintf("/runs/%d", index), "If-None-Match: *"
 				time.Sleep(time.Duration(index) * time.Millisecond)
 				for range 10 {
-					content := generateBytes(20 << 10)
+					content := testutil.GenerateBytes(20 << 10)
 					condition = "If-Match: " + f.put(path, content, condition).header.Get("ETag")
 					f.viaGateway(1).requireContent(path, content)
 					upload := f.stageUpload(path+"/parts", [][]byte{content})
@@ -288,7 +289,7 @@ func TestCopyDirectives(t *testing.T) {
 
 func TestMetadataChangeDoesNotRestoreOldContent(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		f.put("/runs/key", generateBytes(64<<10))
+		f.put("/runs/key", testutil.GenerateBytes(64<<10))
 		// The copy looks up its source, and then waits for the fragments.
 		for _, node := range f.cluster.ListNodes(config.RoleStorage) {
 			f.cluster.Network.Block(node.Config.Name, "gateway-1")

@@ -15,6 +15,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 // storeModel compares a store with a map from fragment number to size.
@@ -42,7 +43,7 @@ func (m *storeModel) write(t *rapid.T) {
 	}
 	for i, err := range writeAll(m.store, fragments...) {
 		if isConflict[i] {
-			requireCode(t, protocol.Code_ALREADY_EXISTS, err)
+			testutil.RequireCode(t, protocol.Code_ALREADY_EXISTS, err)
 		} else {
 			require.NoError(t, err)
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 // expectation is what acknowledgements require of a fragment after a crash.
@@ -224,8 +225,8 @@ func TestFailedSyncTakesStoreOffline(t *testing.T) {
 			require.ErrorIs(t, store.Err(), syscall.EIO)
 			memory.SetFaultHook(nil)
 			_, _, err := store.Read(fragments[1].ID, allBlocks)
-			requireCode(t, protocol.Code_DISK_OFFLINE, err)
-			requireCode(t, protocol.Code_DISK_OFFLINE, writeAll(store, fragments[1])[0])
+			testutil.RequireCode(t, protocol.Code_DISK_OFFLINE, err)
+			testutil.RequireCode(t, protocol.Code_DISK_OFFLINE, writeAll(store, fragments[1])[0])
 		})
 	}
 }
@@ -253,7 +254,7 @@ func TestRecoveryContinuesAfterDamage(t *testing.T) {
 		requirePresence(t, recovered, true, fragments[0], fragments[4], fragments[5])
 		requirePresence(t, recovered, false, fragments[1], fragments[3])
 		_, err = recovered.Verify(fragments[2].ID)
-		requireCode(t, protocol.Code_CORRUPT, err)
+		testutil.RequireCode(t, protocol.Code_CORRUPT, err)
 	})
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/checksum"
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 const (
@@ -93,16 +94,11 @@ func writeEach(t require.TestingT, store *Store, fragments ...Fragment) {
 	}
 }
 
-func requireCode(t require.TestingT, expected protocol.Code, err error) {
-	require.Error(t, err)
-	require.Equal(t, expected, protocol.GetCode(err), err.Error())
-}
-
 // requireIntactOrAbsent reports whether the fragment is present.
 func requireIntactOrAbsent(t require.TestingT, store *Store, fragment Fragment) bool {
 	table, data, err := store.Read(fragment.ID, allBlocks)
 	if err != nil {
-		requireCode(t, protocol.Code_NOT_FOUND, err)
+		testutil.RequireCode(t, protocol.Code_NOT_FOUND, err)
 		return false
 	}
 	defer data.Release()
@@ -183,8 +179,8 @@ func TestStoreOnRealFileSystem(t *testing.T) {
 	requirePresence(t, store, true, fragments[0], fragments[1], fragments[3])
 	requirePresence(t, store, false, fragments[2])
 	require.NoError(t, store.Close())
-	requireCode(t, protocol.Code_DISK_OFFLINE, writeAll(store, fragments[0])[0])
-	requireCode(t, protocol.Code_DISK_OFFLINE, store.Delete(listIDs(fragments[0])))
+	testutil.RequireCode(t, protocol.Code_DISK_OFFLINE, writeAll(store, fragments[0])[0])
+	testutil.RequireCode(t, protocol.Code_DISK_OFFLINE, store.Delete(listIDs(fragments[0])))
 }
 
 func TestOpenRefusesForeignDirectories(t *testing.T) {
@@ -227,9 +223,9 @@ func TestWriteRefusesInvalidFragments(t *testing.T) {
 		corrupt.Data[69_999] ^= 1
 		results := writeAll(store, newFragment(3, 0), newFragment(4, protocol.MaxFragmentBytes+1), shortTable, corrupt)
 		for _, err := range results[:3] {
-			requireCode(t, protocol.Code_INVALID_ARGUMENT, err)
+			testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, err)
 		}
-		requireCode(t, protocol.Code_CORRUPT, results[3])
+		testutil.RequireCode(t, protocol.Code_CORRUPT, results[3])
 		require.Zero(t, store.GetStats().FragmentCount)
 	})
 }
@@ -241,7 +237,7 @@ func TestFragmentIsNeverOverwritten(t *testing.T) {
 		requireFirstWins := func() {
 			results := writeAll(store, original, conflicting, original)
 			require.NoError(t, errors.Join(results[0], results[2]))
-			requireCode(t, protocol.Code_ALREADY_EXISTS, results[1])
+			testutil.RequireCode(t, protocol.Code_ALREADY_EXISTS, results[1])
 			requirePresence(t, store, true, original)
 			require.EqualValues(t, 2, store.GetStats().FragmentCount)
 		}
@@ -275,7 +271,7 @@ func TestReadSelectsBlocks(t *testing.T) {
 		}
 		for _, blocks := range []BlockRange{{0, 0}, {3, 1}, {1<<32 - 1, 1<<32 - 1}} {
 			_, _, err := store.Read(fragment.ID, blocks)
-			requireCode(t, protocol.Code_INVALID_RANGE, err)
+			testutil.RequireCode(t, protocol.Code_INVALID_RANGE, err)
 			_, cached := store.ReadCached(fragment.ID, blocks)
 			require.Nil(t, cached)
 		}
@@ -291,7 +287,7 @@ func TestSmallWriteOvertakesQueuedLargeWrites(t *testing.T) {
 			large.ID = newID(queuedCount)
 			store.Write(large, func(err error) {
 				if err != nil {
-					requireCode(t, protocol.Code_OVERLOADED, err)
+					testutil.RequireCode(t, protocol.Code_OVERLOADED, err)
 					isAccepted = false
 				} else {
 					completed <- len(large.Data)
@@ -429,14 +425,14 @@ func TestVerifyMarksCorruptFragment(t *testing.T) {
 		path, _, dataOffset := findPage(t, store, fragment)
 		flipBit(t, memory, path, dataOffset+199_999)
 		_, err := store.Verify(fragment.ID)
-		requireCode(t, protocol.Code_CORRUPT, err)
+		testutil.RequireCode(t, protocol.Code_CORRUPT, err)
 		time.Sleep(2 * checkpointDelay)
 
 		crashed := memory.CrashClone()
 		recovered := openTestStore(t, crashed)
 		defer recovered.Close()
 		_, err = recovered.GetChecksum(fragment.ID)
-		requireCode(t, protocol.Code_CORRUPT, err)
+		testutil.RequireCode(t, protocol.Code_CORRUPT, err)
 		flipBit(t, crashed, path, dataOffset+199_999)
 		_, err = recovered.Verify(fragment.ID)
 		require.NoError(t, err)
@@ -459,7 +455,7 @@ func TestFullDiskReadsDeletesAndRecovers(t *testing.T) {
 					store.Write(fragments[0], func(error) {})
 					writeEach(t, store, fragments[:60]...)
 				}
-				requireCode(t, protocol.Code_DISK_FULL, writeAll(store, fragments[60])[0])
+				testutil.RequireCode(t, protocol.Code_DISK_FULL, writeAll(store, fragments[60])[0])
 				if isFilledByOthers {
 					memory.SetCapacity(memory.GetAllocatedBytes("/"))
 				}
@@ -492,7 +488,7 @@ func TestUnreadableSegmentAffectsOnlyItsFragments(t *testing.T) {
 			return nil
 		})
 		_, _, err := store.Read(fragments[0].ID, allBlocks)
-		requireCode(t, protocol.Code_CORRUPT, err)
+		testutil.RequireCode(t, protocol.Code_CORRUPT, err)
 		written, _, _, err := store.ListWritten(0, store.GetPosition(), 10)
 		require.NoError(t, err)
 		require.Equal(t, []WrittenFragment{{fragments[1].ID, newPosition(2, 0)}}, written)

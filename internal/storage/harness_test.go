@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -21,6 +20,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/simnet"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 const (
@@ -280,8 +280,7 @@ type testFragment struct {
 }
 
 func newTestFragment(diskID, shardID uint32, size int) testFragment {
-	data := make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{byte(rand.Uint32()), byte(rand.Uint32())}).Read(data)
+	data := testutil.GenerateBytes(size)
 	id := protocol.NewFragmentID(protocol.NewAttemptID(testBucketID, shardID, time.Now()), 0)
 	return testFragment{diskID: diskID, id: id, data: data, table: checksum.AppendTable(nil, 7, data)}
 }
@@ -344,13 +343,5 @@ func (n *testNode) checkFragments(shouldVerify bool, fragments ...testFragment) 
 
 // getMetric returns a metric of the first disk.
 func (n *testNode) getMetric(name string) float64 {
-	families, err := n.registry.Gather()
-	require.NoError(n.cluster.t, err)
-	for _, family := range families {
-		if family.GetName() == "cpstore_storage_"+name {
-			return family.Metric[0].GetGauge().GetValue() + family.Metric[0].GetCounter().GetValue()
-		}
-	}
-	require.FailNow(n.cluster.t, "unknown metric", name)
-	return 0
+	return testutil.ReadMetric(n.cluster.t, n.registry, "cpstore_storage_"+name)
 }

@@ -5,7 +5,6 @@ package clients
 
 import (
 	"bytes"
-	"crypto/rand"
 	"fmt"
 	"io"
 	"io/fs"
@@ -21,6 +20,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/devcluster"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 	"github.com/curlew-genomics/cpstore/test/testcluster"
 )
 
@@ -128,23 +128,17 @@ func (f *fixture) writeFile(relativePath string, content []byte) string {
 	return path
 }
 
-func generateBytes(size int) []byte {
-	content := make([]byte, size)
-	rand.Read(content)
-	return content
-}
-
 // files maps relative paths to contents.
 type files map[string][]byte
 
 // writeRun writes the directory "run": an empty file, names that need escaping, and a file of several parts.
 func (f *fixture) writeRun() files {
 	run := files{
-		"_SUCCESS": {}, "ACGT+TGCA.fastq": generateBytes(100), "b%az": generateBytes(5000), "lane 1/échantillon <a&b>.idx": generateBytes(64 << 10),
-		"reads.bam": generateBytes(21<<20 + 13),
+		"_SUCCESS": {}, "ACGT+TGCA.fastq": testutil.GenerateBytes(100), "b%az": testutil.GenerateBytes(5000), "lane 1/échantillon <a&b>.idx": testutil.GenerateBytes(64 << 10),
+		"reads.bam": testutil.GenerateBytes(21<<20 + 13),
 	}
 	for index := range 20 {
-		run[fmt.Sprintf("index/%02d.idx", index)] = generateBytes(64 << 10)
+		run[fmt.Sprintf("index/%02d.idx", index)] = testutil.GenerateBytes(64 << 10)
 	}
 	for path, content := range run {
 		// LastModified has whole seconds, so a file from the second of its upload would look newer than its object.

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func testAWSCLI(f *fixture, executable string) {
@@ -75,7 +77,7 @@ func testRclone(f *fixture) {
 	rclone.run("copy", "--multi-thread-cutoff", "8M", remote+"/native", "download")
 	f.requireDirectory("download", run)
 
-	f.writeFile("run/b%az", generateBytes(len(run["b%az"])))
+	f.writeFile("run/b%az", testutil.GenerateBytes(len(run["b%az"])))
 	rclone.requireFailure("1 differences found", "check", "run", remote+"/run")
 	rclone.run("delete", remote)
 	f.requireStored("", nil)

@@ -4,7 +4,6 @@ package metadata_test
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"io"
 	"testing"
@@ -20,6 +19,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 const (
@@ -96,8 +96,7 @@ func (f *fixture) computeShardID(key string) uint32 {
 
 func (f *fixture) putObject(key string, size int) client.ObjectInfo {
 	f.t.Helper()
-	content := make([]byte, size)
-	rand.Read(content)
+	content := testutil.GenerateBytes(size)
 	info, err := f.store.Put(f.t.Context(), bucketName, key, bytes.NewReader(content), client.PutOptions{})
 	require.NoError(f.t, err)
 	f.contents[key] = content
@@ -139,20 +138,5 @@ func (f *fixture) proposeCommand(router *routing.Router, command *protocol.Comma
 
 // readMetric returns the value of a node's gauge or counter.
 func (f *fixture) readMetric(node *simcluster.Node, name string) float64 {
-	f.t.Helper()
-	families, err := node.GetRunning().Metrics().Gather()
-	require.NoError(f.t, err)
-	for _, family := range families {
-		if family.GetName() == name {
-			return family.Metric[0].GetGauge().GetValue() + family.Metric[0].GetCounter().GetValue()
-		}
-	}
-	require.Failf(f.t, "unknown metric", "%s has no metric %s", node.Config.Name, name)
-	return 0
-}
-
-func requireCode(t *testing.T, expected protocol.Code, err error) {
-	t.Helper()
-	require.Error(t, err)
-	require.Equal(t, expected, protocol.GetCode(err), "error: %v", err)
+	return testutil.ReadMetric(f.t, node.GetRunning().Metrics(), name)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 // newCommit returns a commit of a stripe on diskIDs, or of an inline object if there are none.
@@ -46,7 +47,7 @@ func TestClientKeysCannotActAsNodes(t *testing.T) {
 			for _, method := range []protocol.Method{
 				protocol.Method_RAFT_MESSAGES, protocol.Method_RAFT_SNAPSHOT, protocol.Method_GET_GENESIS, protocol.Method_GET_WITNESS, protocol.Method_GET_VERDICTS,
 			} {
-				requireCode(t, protocol.Code_PERMISSION_DENIED, router.CallGroup(f.newContext(10*time.Second), 0, rpc.Request{Method: method}))
+				testutil.RequireCode(t, protocol.Code_PERMISSION_DENIED, router.CallGroup(f.newContext(10*time.Second), 0, rpc.Request{Method: method}))
 			}
 			for _, command := range []*protocol.Command{
 				{Operation: &protocol.Command_AbortAttempts{AbortAttempts: &protocol.AbortAttempts{}}},
@@ -59,7 +60,7 @@ func TestClientKeysCannotActAsNodes(t *testing.T) {
 			} {
 				command.BucketId, command.Key = f.bucketID, "key"
 				_, err := f.proposeCommand(router, command)
-				requireCode(t, protocol.Code_PERMISSION_DENIED, err)
+				testutil.RequireCode(t, protocol.Code_PERMISSION_DENIED, err)
 			}
 		}
 	})
@@ -93,7 +94,7 @@ func TestGrantsLimitEachRequest(t *testing.T) {
 					if err := router.CallGroup(f.newContext(10*time.Second), shardID, request); isGranted && grant.Bucket == bucketName {
 						require.NoError(t, err, "%s with %+v", request.Method, grant)
 					} else {
-						requireCode(t, protocol.Code_PERMISSION_DENIED, err)
+						testutil.RequireCode(t, protocol.Code_PERMISSION_DENIED, err)
 					}
 				}
 			}
@@ -136,15 +137,15 @@ func TestInvalidCommitsAreRefused(t *testing.T) {
 			"both on machine":  f.newCommit("key", diskIDs["storage-1"], diskIDs["storage-2"], diskIDs["storage-3"]),
 		} {
 			_, err := f.proposeCommand(f.router, command)
-			requireCode(t, protocol.Code_INVALID_ARGUMENT, err)
+			testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, err)
 			require.ErrorContains(t, err, expectedMessage)
 		}
 		for _, shardID := range []uint32{(f.computeShardID("key") + 1) % 4, 4, protocol.ControlGroupID} {
 			request := rpc.Request{Method: protocol.Method_PROPOSE, Message: &protocol.ProposeRequest{ShardId: shardID, Command: f.newCommit("key")}}
-			requireCode(t, protocol.Code_INVALID_ARGUMENT, f.router.CallGroup(t.Context(), 0, request))
+			testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, f.router.CallGroup(t.Context(), 0, request))
 		}
 		listing := &protocol.ListObjectsRequest{BucketId: f.bucketID, Limit: 1, ShardIds: []uint32{protocol.ControlGroupID}}
-		requireCode(t, protocol.Code_INVALID_ARGUMENT, f.router.CallGroup(t.Context(), 0, rpc.Request{Method: protocol.Method_LIST_OBJECTS, Message: listing}))
+		testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, f.router.CallGroup(t.Context(), 0, rpc.Request{Method: protocol.Method_LIST_OBJECTS, Message: listing}))
 		_, err := f.store.Stat(t.Context(), bucketName, "key")
 		require.ErrorIs(t, err, client.ErrNotFound)
 	})
@@ -170,7 +171,7 @@ func TestRetriedCommitGetsItsOutcomeAfterTheMapChanged(t *testing.T) {
 			require.True(t, outcomes[index].EqualVT(result.Outcome))
 		}
 		_, err = f.proposeCommand(f.router, f.newCommit("inline"))
-		requireCode(t, protocol.Code_INVALID_ARGUMENT, err)
+		testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, err)
 	})
 }
 
@@ -185,6 +186,6 @@ func TestNodesCannotProposeLeaderOperations(t *testing.T) {
 		require.NoError(t, err)
 		tick := &protocol.Tick{ElapsedMs: 1000, ReadLeaseMs: 1, StageTimeoutMs: 1, MultipartTimeoutMs: 1, WriteIdRetentionMs: 1}
 		_, err = f.proposeCommand(router, &protocol.Command{Operation: &protocol.Command_Tick{Tick: tick}})
-		requireCode(t, protocol.Code_PERMISSION_DENIED, err)
+		testutil.RequireCode(t, protocol.Code_PERMISSION_DENIED, err)
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/md5"
 	"crypto/sha256"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -12,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/curlew-genomics/cpstore/internal/s3/digest"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func computeChecksum(algorithm *digest.Algorithm, data []byte) string {
@@ -61,8 +61,7 @@ func TestPipelineMatchesDirectHashing(t *testing.T) {
 }
 
 func checkPipeline(t *testing.T, slots chan struct{}) {
-	data := make([]byte, 5<<20)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	data := testutil.GenerateBytes(5 << 20)
 	for _, size := range []int{0, 1, 256 << 10, 256<<10 + 1, len(data)} {
 		for _, writeSize := range []int{1000, 256 << 10, len(data)} {
 			pipeline := digest.Pipeline{Slots: slots}
