@@ -4,7 +4,6 @@ package admin
 
 import (
 	"context"
-	"crypto/rand"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -30,15 +29,10 @@ type Grant struct {
 	CanWrite bool   `json:"can_write"`
 }
 
-// GenerateCredential returns a random access key ID and secret of the lengths that S3 uses, 20 and 40 characters.
-func GenerateCredential() (id, secret string) {
-	return "CP" + rand.Text()[:18], (rand.Text() + rand.Text())[:40]
-}
-
 // CreateKey creates a key with a random ID and secret. When it returns, the router's view holds the key.
 func CreateKey(ctx context.Context, router *routing.Router, name string, isAdmin bool, grants []Grant) (Key, error) {
 	record := &protocol.AccessKey{Name: name, IsAdmin: isAdmin}
-	record.Id, record.Secret = GenerateCredential()
+	record.Id, record.Secret = protocol.GenerateCredential()
 	for _, grant := range grants {
 		record.Grants = append(record.Grants, &protocol.Grant{Bucket: grant.Bucket, CanRead: grant.CanRead, CanWrite: grant.CanWrite})
 	}

@@ -52,7 +52,7 @@ func Locate(ctx context.Context, router *routing.Router, bucketName, key string)
 	for _, stripe := range response.Stripes {
 		located := StripeLocation{Offset: stripe.Offset, DataFragmentCount: int(stripe.DataFragmentCount)}
 		for _, diskID := range stripe.DiskIds {
-			located.Nodes = append(located.Nodes, view.Node(view.Disk(diskID).GetNodeId()).GetName())
+			located.Nodes = append(located.Nodes, view.NodeByDisk(diskID).GetName())
 		}
 		location.Stripes = append(location.Stripes, located)
 	}

@@ -66,7 +66,7 @@ func newRouter(t *testing.T, network rpc.Network, keyID string) *routing.Router 
 // startNode kills the previous process at the address "node" and starts another.
 func startNode(t *testing.T, network *simnet.Network, fileSystem vfs.FS) (*Agent, *routing.Router) {
 	network.Crash("node")
-	router := newRouter(t, network.Host("node"), rpc.NodeKeyID)
+	router := newRouter(t, network.Host("node"), protocol.NodeKeyID)
 	agent, err := Open(Options{FS: fileSystem, Directory: testDirectory, ClusterID: testClusterID, Router: router, Server: serve(t, network, "node", router.GetSecrets), Logger: testLogger})
 	require.NoError(t, err)
 	t.Cleanup(agent.Close)
@@ -134,11 +134,11 @@ func TestWitnessKeepsHighestCountAndWritesRarely(t *testing.T) {
 		require.LessOrEqual(t, counting.renameCount.Load(), int64(8))
 
 		agent, _ = startNode(t, network, disk.CrashClone())
-		count, err := getWitness(t, network, rpc.NodeKeyID)
+		count, err := getWitness(t, network, protocol.NodeKeyID)
 		require.NoError(t, err)
 		require.EqualValues(t, 300, count)
 		agent.AddWitnessSource(func(storeID uint64) uint64 { return 10 * storeID })
-		count, err = getWitness(t, network, rpc.NodeKeyID)
+		count, err = getWitness(t, network, protocol.NodeKeyID)
 		require.NoError(t, err)
 		require.EqualValues(t, 770, count)
 	})
@@ -212,7 +212,7 @@ func TestRevocationClosesOpenConnections(t *testing.T) {
 }
 
 func TestFilesAreReadableByOwnerOnly(t *testing.T) {
-	directory, router := t.TempDir(), newRouter(t, simnet.New().Host("node"), rpc.NodeKeyID)
+	directory, router := t.TempDir(), newRouter(t, simnet.New().Host("node"), protocol.NodeKeyID)
 	router.Install(newTestMap(1))
 	agent, err := Open(Options{FS: filesystem.NewOS(), Directory: directory, ClusterID: testClusterID, Router: router, Logger: testLogger})
 	require.NoError(t, err)

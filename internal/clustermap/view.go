@@ -149,6 +149,9 @@ func (v *View) Disk(id uint32) *protocol.Disk {
 	return v.disks.get(id)
 }
 
+// NodeByDisk returns the node that holds a disk.
+func (v *View) NodeByDisk(diskID uint32) *protocol.Node { return v.Node(v.Disk(diskID).GetNodeId()) }
+
 // Disks returns every disk.
 func (v *View) Disks() []*protocol.Disk { return v.disks.records }
 

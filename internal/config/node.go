@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 // Values of Server.Role.
@@ -159,7 +158,7 @@ func (n Node) GetClientConfig() Client {
 	return Client{
 		ClusterID:         n.ClusterID,
 		MetadataAddresses: n.MetadataAddresses,
-		AccessKey:         rpc.NodeKeyID,
+		AccessKey:         protocol.NodeKeyID,
 		SecretKey:         n.NodeSecrets[0],
 		CACertificate:     n.CACertificate,
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const secretsVersion = 1
@@ -28,13 +29,14 @@ type credential struct {
 
 // NewSecrets generates the identity of a new cluster.
 func NewSecrets(inventory Inventory) (*Secrets, error) {
+	accessKey, secretKey := protocol.GenerateCredential()
 	secrets := &Secrets{
 		Version:   secretsVersion,
 		ClusterID: uuid.NewString(),
 		Genesis: config.Genesis{
 			MetadataAddresses: inventory.listMetadataAddresses(),
-			AdminAccessKey:    "CP" + rand.Text()[:18],
-			AdminSecretKey:    rand.Text() + rand.Text()[:14],
+			AdminAccessKey:    accessKey,
+			AdminSecretKey:    secretKey,
 			Settings:          inventory.Settings,
 		},
 	}

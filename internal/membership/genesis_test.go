@@ -51,7 +51,7 @@ func (s *testServer) start() {
 		addresses = append(addresses, fmt.Sprintf("server-%d:1", index))
 	}
 	logger, host := slog.New(slog.DiscardHandler), s.network.Host(s.name)
-	router := routing.New(routing.Options{ClusterID: "test", MetadataAddresses: addresses, Credential: rpc.Credential{KeyID: rpc.NodeKeyID, Secret: "secret"}, Network: host})
+	router := routing.New(routing.Options{ClusterID: "test", MetadataAddresses: addresses, Credential: rpc.Credential{KeyID: protocol.NodeKeyID, Secret: "secret"}, Network: host})
 	rpcServer := rpc.NewServer(rpc.ServerOptions{ClusterID: "test", GetSecrets: router.GetSecrets, Logger: logger})
 	nodeAgent, err := agent.Open(agent.Options{FS: s.fileSystem, Directory: "/data", ClusterID: "test", Router: router, Server: rpcServer, Logger: logger})
 	require.NoError(s.t, err)

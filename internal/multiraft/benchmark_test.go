@@ -41,7 +41,7 @@ func startBenchmarkCluster(b *testing.B) (leaders []*Host) {
 	var addresses [3]string
 	var hosts []*Host
 	for nodeID := uint32(1); nodeID <= 3; nodeID++ {
-		pool := rpc.NewPool(rpc.PoolOptions{Credential: rpc.Credential{KeyID: rpc.NodeKeyID, Secret: "secret"}})
+		pool := rpc.NewPool(rpc.PoolOptions{Credential: rpc.Credential{KeyID: protocol.NodeKeyID, Secret: "secret"}})
 		host, err := Open(Options{FS: vfs.Default, Directory: b.TempDir(), Transport: tcpTransport{pool: pool, addresses: &addresses}, NewStateMachine: newSequenceMachine})
 		require.NoError(b, err)
 		server := rpc.NewServer(rpc.ServerOptions{GetSecrets: func(context.Context, string) ([]string, error) { return []string{"secret"}, nil }})

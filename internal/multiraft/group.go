@@ -118,9 +118,7 @@ func (g *group) getStatus() GroupStatus {
 }
 
 func newNotLeaderError(groupID uint32, leaderID uint64) error {
-	err := protocol.Errorf(protocol.Code_NOT_LEADER, "this server does not lead group %d", groupID)
-	err.LeaderNodeId = getNodeID(leaderID)
-	return err
+	return protocol.NewNotLeaderError(groupID, getNodeID(leaderID))
 }
 
 // getElectedGroup returns a group in which this host is the elected leader, or NOT_LEADER.

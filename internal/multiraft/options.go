@@ -33,8 +33,6 @@ const (
 const (
 	// MaxProposalBytes bounds the data of one proposal.
 	MaxProposalBytes = 4 << 20
-	// MaxBatchBytes bounds what Transport.Send is given.
-	MaxBatchBytes = MaxProposalBytes + 2*targetBatchBytes
 
 	targetBatchBytes        = 256 << 10
 	maxPendingProposalCount = 1 << 16

@@ -18,6 +18,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/agent"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -192,7 +193,7 @@ func (n *Node) connect() (err error) {
 }
 
 func (n *Node) getSecrets(ctx context.Context, keyID string) ([]string, error) {
-	if keyID == rpc.NodeKeyID {
+	if keyID == protocol.NodeKeyID {
 		return n.config.NodeSecrets, nil
 	}
 	return n.router.GetSecrets(ctx, keyID)

@@ -74,7 +74,7 @@ func newPicker(view *clustermap.View, includeDown bool) *Picker {
 func (p *Picker) Pick(count int, keptDiskIDs []uint32, isExcluded func(diskID uint32) bool) ([]uint32, error) {
 	usedNodes := make([]*protocol.Node, 0, protocol.MaxStripeFragments)
 	for _, diskID := range keptDiskIDs {
-		if node := FindNode(p.view, diskID); node != nil {
+		if node := p.view.NodeByDisk(diskID); node != nil {
 			usedNodes = append(usedNodes, node)
 		}
 	}

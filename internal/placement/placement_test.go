@@ -93,7 +93,7 @@ func TestPickSpreadsOverRacks(t *testing.T) {
 		require.NoError(t, err)
 		countsByRack := map[string]int{}
 		for _, diskID := range diskIDs {
-			rack := FindNode(view, diskID).Rack
+			rack := view.NodeByDisk(diskID).Rack
 			countsByRack[rack]++
 			require.LessOrEqual(t, countsByRack[rack], 2)
 		}

@@ -14,7 +14,7 @@ func ValidateStripe(view *clustermap.View, diskIDs []uint32) error {
 	rackLimit := int(view.Settings().MaxFragmentsPerRack)
 	nodes := make([]*protocol.Node, 0, protocol.MaxStripeFragments)
 	for _, diskID := range diskIDs {
-		node := FindNode(view, diskID)
+		node := view.NodeByDisk(diskID)
 		if node == nil {
 			return protocol.Errorf(protocol.Code_STALE_MAP, "disk %d is not in the cluster map at epoch %d", diskID, view.Epoch())
 		}
@@ -33,11 +33,6 @@ func ValidateStripe(view *clustermap.View, diskIDs []uint32) error {
 		nodes = append(nodes, node)
 	}
 	return nil
-}
-
-// FindNode returns the node that holds a disk, or nil if view lacks the disk.
-func FindNode(view *clustermap.View, diskID uint32) *protocol.Node {
-	return view.Node(view.Disk(diskID).GetNodeId())
 }
 
 func getMachine(node *protocol.Node) string { return cmp.Or(node.Machine, node.Name) }

@@ -10,6 +10,15 @@ func Errorf(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
+// NewNotLeaderError redirects a request for groupID to leaderNodeID, which is 0 if no leader is known.
+func NewNotLeaderError(groupID, leaderNodeID uint32) error {
+	group := "the control group"
+	if groupID != ControlGroupID {
+		group = fmt.Sprint("shard ", groupID)
+	}
+	return &Error{Code: Code_NOT_LEADER, Message: "this server does not lead " + group, LeaderNodeId: leaderNodeID}
+}
+
 func (e *Error) Error() string { return e.Message }
 
 // Is matches any Error with the same code, so that errors.Is works with sentinels.

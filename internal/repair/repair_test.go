@@ -303,7 +303,7 @@ func TestRepairDoesNotQueueOnOneServer(t *testing.T) {
 			stripe := f.lookUpStripe(key)
 			for _, replacement := range stripe.Replacements {
 				totalCount++
-				if view := f.router.View(); view.Node(view.Disk(stripe.DiskIds[replacement.FragmentIndex]).NodeId).Name == "storage-2" {
+				if view := f.router.View(); view.NodeByDisk(stripe.DiskIds[replacement.FragmentIndex]).Name == "storage-2" {
 					siblingCount++
 				}
 			}

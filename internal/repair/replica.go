@@ -23,24 +23,18 @@ type replica struct {
 	machine *shard.Shard
 }
 
-func newNotLeaderError(shardID, leaderNodeID uint32) error {
-	err := protocol.Errorf(protocol.Code_NOT_LEADER, "this server does not lead shard %d", shardID)
-	err.LeaderNodeId = leaderNodeID
-	return err
-}
-
 func (s *Service) findLedReplica(shardID uint32) (replica, error) {
 	status, _ := s.options.Host.GetStatus(shardID)
 	machine := s.options.GetShard(shardID)
 	if !status.IsLeader || machine == nil {
-		return replica{}, newNotLeaderError(shardID, status.LeaderNodeID)
+		return replica{}, protocol.NewNotLeaderError(shardID, status.LeaderNodeID)
 	}
 	return replica{Service: s, shardID: shardID, term: status.Term, machine: machine}, nil
 }
 
 func (r replica) checkTerm() error {
 	if status, _ := r.options.Host.GetStatus(r.shardID); !status.IsLeader || status.Term != r.term {
-		return newNotLeaderError(r.shardID, status.LeaderNodeID)
+		return protocol.NewNotLeaderError(r.shardID, status.LeaderNodeID)
 	}
 	return nil
 }

@@ -40,7 +40,7 @@ func (s *Service) queueReports(keyID string, request *protocol.ReportFragmentsRe
 		l := s.getLeader(shardID)
 		if l == nil {
 			status, _ := s.options.Host.GetStatus(shardID)
-			return newNotLeaderError(shardID, status.LeaderNodeID)
+			return protocol.NewNotLeaderError(shardID, status.LeaderNodeID)
 		}
 		select {
 		case s.reports <- fragmentReport{leader: l, diskID: request.DiskId, fragmentID: fragmentID}:

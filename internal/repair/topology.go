@@ -61,7 +61,7 @@ func newTopology(view *clustermap.View) *topology {
 }
 
 func (t *topology) getAddress(diskID uint32) string {
-	return placement.FindNode(t.view, diskID).GetAddress()
+	return t.view.NodeByDisk(diskID).GetAddress()
 }
 
 // getRetryInterval is the shortest wait before unfinished work is tried again.

@@ -23,7 +23,7 @@ const (
 	shardCount = 6
 )
 
-var nodeCredential = rpc.Credential{KeyID: rpc.NodeKeyID, Secret: "node-secret"}
+var nodeCredential = rpc.Credential{KeyID: protocol.NodeKeyID, Secret: "node-secret"}
 
 func getHostName(nodeID uint32) string { return fmt.Sprintf("metadata%d", nodeID) }
 func getAddress(nodeID uint32) string  { return getHostName(nodeID) + ":1" }

@@ -187,7 +187,7 @@ func (r *Router) IsAdmin(keyID string) bool { return r.View().IsAdmin(keyID) }
 // unknown (UNAUTHENTICATED) only after a rate-limited refresh, and returns UNAVAILABLE if that fails.
 // Its errors omit an unknown key's ID, which may be a secret in the wrong field.
 func (r *Router) GetSecrets(ctx context.Context, keyID string) ([]string, error) {
-	if keyID == rpc.NodeKeyID && r.options.Credential.KeyID == rpc.NodeKeyID {
+	if keyID == protocol.NodeKeyID && r.options.Credential.KeyID == protocol.NodeKeyID {
 		return []string{r.options.Credential.Secret}, nil
 	}
 	if view := r.View(); view == nil || view.Key(keyID) == nil {

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
@@ -89,7 +88,7 @@ func TestGetSecrets(t *testing.T) {
 		cluster.leaderID.Store(0)
 		_, err = router.GetSecrets(t.Context(), "other")
 		testutil.RequireCode(t, protocol.Code_UNAVAILABLE, err)
-		secrets, err = router.GetSecrets(t.Context(), rpc.NodeKeyID)
+		secrets, err = router.GetSecrets(t.Context(), protocol.NodeKeyID)
 		require.NoError(t, err)
 		require.Equal(t, []string{nodeCredential.Secret}, secrets)
 	})

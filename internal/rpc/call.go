@@ -74,7 +74,7 @@ func (s *Server) findHandler(method protocol.Method, keyID string) (*handler, er
 	switch {
 	case h == nil:
 		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "this server does not serve method %s now", method)
-	case h.access == AccessKey || keyID == NodeKeyID:
+	case h.access == AccessKey || keyID == protocol.NodeKeyID:
 		return h, nil
 	case h.access == AccessNode:
 		return nil, protocol.Errorf(protocol.Code_PERMISSION_DENIED, "method %s is reserved for nodes, but the caller has access key %q", method, keyID)

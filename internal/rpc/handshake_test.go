@@ -65,7 +65,7 @@ func TestUnknownWireVersionIsRefused(t *testing.T) {
 
 func TestAccessClassesAndCloseConnections(t *testing.T) {
 	runSimulated(t, ServerOptions{}, func(t *testing.T, f *fixture, _ *simnet.Network) {
-		for keyID, highestAccess := range map[string]Access{"user": AccessKey, "admin": AccessAdmin, NodeKeyID: AccessNode} {
+		for keyID, highestAccess := range map[string]Access{"user": AccessKey, "admin": AccessAdmin, protocol.NodeKeyID: AccessNode} {
 			f.poolOptions.Credential = newCredential(keyID)
 			pool := f.newPool(t)
 			for access := range AccessNode + 1 {

@@ -60,7 +60,7 @@ func TestOverloadSparesNodeTrafficAndPings(t *testing.T) {
 		testutil.RequireCode(t, protocol.Code_OVERLOADED, err)
 		require.NoError(t, f.callEcho(pool))
 
-		f.poolOptions.Credential = newCredential(NodeKeyID)
+		f.poolOptions.Credential = newCredential(protocol.NodeKeyID)
 		_, raftResult := f.startCall(f.newPool(t), Request{Method: protocol.Method_RAFT_SNAPSHOT, Payload: large.Payload})
 		(<-raftCalls).Reply(nil)
 		require.NoError(t, <-raftResult)
@@ -87,7 +87,7 @@ func TestConnectionLimitSparesNodes(t *testing.T) {
 		first.Close()
 		synctest.Wait()
 		require.NoError(t, f.callEcho(f.newPool(t)))
-		f.poolOptions.Credential = newCredential(NodeKeyID)
+		f.poolOptions.Credential = newCredential(protocol.NodeKeyID)
 		require.NoError(t, f.callEcho(f.newPool(t)))
 	})
 }

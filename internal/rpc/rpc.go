@@ -6,8 +6,6 @@ import (
 	"context"
 	"net"
 	"time"
-
-	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // Limits of one frame.
@@ -16,9 +14,6 @@ const (
 	// MaxPayloadBytes holds the largest fragment with its checksums, or the largest message inside a Raft batch.
 	MaxPayloadBytes = 5 << 20
 )
-
-// NodeKeyID is the reserved key ID with which nodes authenticate.
-const NodeKeyID = protocol.NodeKeyID
 
 // Credential authenticates a connection.
 type Credential struct{ KeyID, Secret string }

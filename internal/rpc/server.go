@@ -38,7 +38,7 @@ type ServerOptions struct {
 	// GetSecrets returns the valid secrets of a key. No secrets or an UNAUTHENTICATED
 	// error refuses the client; any other error tells it to try again.
 	GetSecrets func(ctx context.Context, keyID string) ([]string, error)
-	// IsAdmin decides AccessAdmin for each call of a key other than NodeKeyID. It must not block. Nil admits none.
+	// IsAdmin decides AccessAdmin for each call of a key other than protocol.NodeKeyID. It must not block. Nil admits none.
 	IsAdmin func(keyID string) bool
 	// MaxConnections limits the connections of nodes and, separately, those of other keys. The default is 32768.
 	MaxConnections int

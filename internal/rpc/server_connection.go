@@ -66,7 +66,7 @@ func newServerConnection(server *Server, conn net.Conn) *serverConnection {
 	return c
 }
 
-func (c *serverConnection) isNode() bool { return c.keyID == NodeKeyID }
+func (c *serverConnection) isNode() bool { return c.keyID == protocol.NodeKeyID }
 
 func (c *serverConnection) close() {
 	c.cancel()

@@ -89,7 +89,7 @@ func startPage(t *testing.T, status *protocol.ClusterStatus, statusErr error) *h
 			node.Address = address
 		}
 	}
-	router := routing.New(routing.Options{ClusterID: "test", MetadataAddresses: []string{address}, Credential: rpc.Credential{KeyID: rpc.NodeKeyID, Secret: testSecret}, Logger: logger})
+	router := routing.New(routing.Options{ClusterID: "test", MetadataAddresses: []string{address}, Credential: rpc.Credential{KeyID: protocol.NodeKeyID, Secret: testSecret}, Logger: logger})
 	t.Cleanup(router.Close)
 	cachedMap := status.Map.CloneVT()
 	cachedMap.Keys = append(cachedMap.Keys,

@@ -225,7 +225,7 @@ func (c *testCluster) startNode(name string, diskCount int) *testNode {
 	for i := range diskCount {
 		n.diskPaths = append(n.diskPaths, fmt.Sprintf("/disk-%d", i+1))
 	}
-	for _, keyID := range []string{rpc.NodeKeyID, "admin", "reader", "writer"} {
+	for _, keyID := range []string{protocol.NodeKeyID, "admin", "reader", "writer"} {
 		n.pools[keyID] = rpc.NewPool(rpc.PoolOptions{ClusterID: testClusterID, Credential: rpc.Credential{KeyID: keyID, Secret: testSecret}, Network: c.network.Host("client")})
 		c.t.Cleanup(n.pools[keyID].Close)
 	}
@@ -237,7 +237,7 @@ func (n *testNode) start() error {
 	t := n.cluster.t
 	router := routing.New(routing.Options{
 		ClusterID: testClusterID, MetadataAddresses: metadataAddresses, Network: n.cluster.network.Host(n.name),
-		Credential: rpc.Credential{KeyID: rpc.NodeKeyID, Secret: testSecret},
+		Credential: rpc.Credential{KeyID: protocol.NodeKeyID, Secret: testSecret},
 	})
 	rpcServer := n.cluster.serve(n.name, router.IsAdmin)
 	nodeAgent, err := agent.Open(agent.Options{FS: n.memory, Directory: "/agent", ClusterID: testClusterID, Router: router, Server: rpcServer})
@@ -336,7 +336,7 @@ func (n *testNode) checkFragments(shouldVerify bool, fragments ...testFragment) 
 	for _, fragment := range fragments {
 		message.FragmentIds = append(message.FragmentIds, fragment.id[:]...)
 	}
-	_, err := n.call(rpc.NodeKeyID, rpc.Request{Method: protocol.Method_CHECK_FRAGMENTS, Message: message, Response: response})
+	_, err := n.call(protocol.NodeKeyID, rpc.Request{Method: protocol.Method_CHECK_FRAGMENTS, Message: message, Response: response})
 	require.NoError(n.cluster.t, err)
 	return response.Checksums
 }

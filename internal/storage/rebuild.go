@@ -66,7 +66,7 @@ func (r *rebuilder) rebuild(ctx context.Context, request *protocol.RebuildFragme
 		if view.Disk(diskID) == nil {
 			return protocol.Errorf(protocol.Code_STALE_MAP, "disk %d is not in the map at epoch %d", diskID, view.Epoch())
 		}
-		indexes[i], addresses[i] = int(request.FragmentIndexes[i]), view.Node(view.Disk(diskID).NodeId).GetAddress()
+		indexes[i], addresses[i] = int(request.FragmentIndexes[i]), view.NodeByDisk(diskID).GetAddress()
 		if err := r.limiter.WaitN(ctx, max(request.Stripe.FragmentSize(), minRebuildCostBytes)); err != nil {
 			return protocol.Errorf(protocol.Code_OVERLOADED, "rebuild exceeds repair_rate: %v", err)
 		}

@@ -174,7 +174,7 @@ func (s *Server) register(ctx context.Context) {
 // findDisk returns the disk that the map knows as diskID, if it has a store.
 func (s *Server) findDisk(view *clustermap.View, diskID uint32) (*disk, error) {
 	name := s.options.Node.Name
-	if view == nil || view.Disk(diskID) == nil || view.Node(view.Disk(diskID).NodeId).GetName() != name {
+	if view == nil || view.NodeByDisk(diskID).GetName() != name {
 		s.options.Router.PromptRefresh()
 		return nil, protocol.Errorf(protocol.Code_STALE_MAP, "node %s has no disk %d at map epoch %d", name, diskID, view.Epoch())
 	}

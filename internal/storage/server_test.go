@@ -41,7 +41,7 @@ func TestAcknowledgedChangesSurvivePowerLossWithoutControlGroup(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		n := c.startNode("storage", 2)
 		small, large, deleted := n.write(1, 0, 100), n.write(2, 0, 1<<20), n.write(1, 0, 100)
-		_, err := n.call(rpc.NodeKeyID, deleted.newDelete())
+		_, err := n.call(protocol.NodeKeyID, deleted.newDelete())
 		require.NoError(t, err)
 		n.crash()
 		for _, address := range metadataAddresses {
@@ -91,7 +91,7 @@ func TestInvalidRequests(t *testing.T) {
 			{Method: protocol.Method_CHECK_FRAGMENTS, Message: &protocol.CheckFragmentsRequest{DiskId: 1, FragmentIds: tooManyIDs}},
 			{Method: protocol.Method_COUNT_ORPHANS, Message: &protocol.CountOrphansRequest{DiskId: 1, Cursor: []byte{1}}},
 		} {
-			n.requireCode(protocol.Code_INVALID_ARGUMENT, rpc.NodeKeyID, request)
+			n.requireCode(protocol.Code_INVALID_ARGUMENT, protocol.NodeKeyID, request)
 		}
 		for _, diskID := range []uint32{0, 2, 99} {
 			n.requireCode(protocol.Code_STALE_MAP, "writer", newTestFragment(diskID, 0, 1).newWrite())
@@ -124,8 +124,8 @@ func TestUnusableDisksDoNotStopOthers(t *testing.T) {
 		for _, fragment := range fragments[:4] {
 			n.requireCode(protocol.Code_DISK_OFFLINE, "writer", newTestFragment(fragment.diskID, 0, 1).newWrite())
 			n.requireCode(protocol.Code_DISK_OFFLINE, "reader", fragment.newRead())
-			n.requireCode(protocol.Code_DISK_OFFLINE, rpc.NodeKeyID, fragment.newDelete())
-			n.requireCode(protocol.Code_DISK_OFFLINE, rpc.NodeKeyID, rpc.Request{
+			n.requireCode(protocol.Code_DISK_OFFLINE, protocol.NodeKeyID, fragment.newDelete())
+			n.requireCode(protocol.Code_DISK_OFFLINE, protocol.NodeKeyID, rpc.Request{
 				Method: protocol.Method_CHECK_FRAGMENTS, Message: &protocol.CheckFragmentsRequest{DiskId: fragment.diskID, FragmentIds: fragment.id[:]},
 			})
 		}
@@ -211,7 +211,7 @@ func TestScrubberReportsCorruptFragment(t *testing.T) {
 		c.setVerdict(protocol.Verdict_VERDICT_KEEP, intact, corrupt, checked)
 		corruptFiles(t, n.memory, "/disk-1/segments", checked.data)
 		require.Equal(t, []uint64{0, checksum.HashTable(intact.table), 0}, n.checkFragments(true, checked, intact, newTestFragment(1, 0, 1)))
-		_, err := n.call(rpc.NodeKeyID, checked.newDelete())
+		_, err := n.call(protocol.NodeKeyID, checked.newDelete())
 		require.NoError(t, err)
 
 		corruptFiles(t, n.memory, "/disk-1/segments", corrupt.data)
@@ -262,7 +262,7 @@ func TestRebuildReproducesLostFragment(t *testing.T) {
 		for range 8 {
 			replacementID := protocol.NewAttemptID(testBucketID, 0, time.Now())
 			request := &protocol.RebuildFragmentsRequest{Stripe: stripe, AttemptId: replacementID[:], FragmentIndexes: []uint32{1}, DiskIds: []uint32{4}}
-			_, err = target.call(rpc.NodeKeyID, rpc.Request{Method: protocol.Method_REBUILD_FRAGMENTS, Message: request})
+			_, err = target.call(protocol.NodeKeyID, rpc.Request{Method: protocol.Method_REBUILD_FRAGMENTS, Message: request})
 			require.NoError(t, err)
 			require.Equal(t, stripe.Checksums[1:2], target.checkFragments(true, testFragment{diskID: 4, id: protocol.NewFragmentID(replacementID, 1)}))
 		}

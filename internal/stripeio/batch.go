@@ -8,7 +8,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/buffer"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
-	"github.com/curlew-genomics/cpstore/internal/placement"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -63,7 +62,7 @@ func (b *batch) initialize(pool *rpc.Pool, tracker *tracker, callCount, requestB
 func (b *batch) start(view *clustermap.View, started *call, request rpc.Request) {
 	started.startedAt, started.isInFlight = time.Now(), true
 	b.calls = append(b.calls, started)
-	node := placement.FindNode(view, started.diskID)
+	node := view.NodeByDisk(started.diskID)
 	if node == nil {
 		b.complete(started, nil, protocol.Errorf(protocol.Code_STALE_MAP, "the disk is not in the cluster map at epoch %d", view.Epoch()))
 		return

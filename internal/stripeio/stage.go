@@ -9,7 +9,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/checksum"
 	"github.com/curlew-genomics/cpstore/internal/erasure"
-	"github.com/curlew-genomics/cpstore/internal/placement"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -194,7 +193,7 @@ func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth heal
 			picker = pickers.fallback
 		}
 		diskIDs, err := picker.Pick(1, keptDiskIDs, func(diskID uint32) bool {
-			return slices.Contains(s.failedDiskIDs, diskID) || slices.Contains(slowNodeIDs, placement.FindNode(pickers.view, diskID).Id) ||
+			return slices.Contains(s.failedDiskIDs, diskID) || slices.Contains(slowNodeIDs, pickers.view.NodeByDisk(diskID).Id) ||
 				s.transfer.getHealth(pickers.view, s.tracker, diskID) > allowedHealth
 		})
 		if err == nil {

@@ -76,7 +76,7 @@ func (f *fixture) revokeKey(credential rpc.Credential) {
 func listBadCredentials(valid rpc.Credential) []rpc.Credential {
 	return []rpc.Credential{
 		{}, {KeyID: valid.KeyID}, {KeyID: "UNKNOWN", Secret: valid.Secret}, {KeyID: valid.KeyID, Secret: "wrong"},
-		{KeyID: valid.Secret, Secret: valid.KeyID}, {KeyID: rpc.NodeKeyID}, {KeyID: rpc.NodeKeyID, Secret: valid.Secret},
+		{KeyID: valid.Secret, Secret: valid.KeyID}, {KeyID: protocol.NodeKeyID}, {KeyID: protocol.NodeKeyID, Secret: valid.Secret},
 	}
 }
 
@@ -141,7 +141,7 @@ func (f *fixture) newHTTPGetter(authenticate func(*http.Request, rpc.Credential)
 }
 
 func (f *fixture) getNodeCredential() rpc.Credential {
-	return rpc.Credential{KeyID: rpc.NodeKeyID, Secret: f.listRPCNodes()[0].Config.NodeSecrets[0]}
+	return rpc.Credential{KeyID: protocol.NodeKeyID, Secret: f.listRPCNodes()[0].Config.NodeSecrets[0]}
 }
 
 func TestRPCListenersRefuseBadCredentials(t *testing.T) {
