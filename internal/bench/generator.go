@@ -18,8 +18,8 @@ type generator struct {
 	origin     time.Time
 	roundCount int
 
-	// mu guards workers and the counts and examples in report.
-	mu      sync.Mutex
+	// mutex guards workers and the counts and examples in report.
+	mutex   sync.Mutex
 	workers []*worker
 	report  *report
 }
@@ -102,8 +102,8 @@ const maxExampleCount = 5
 
 // reportViolation records a broken promise.
 func (g *generator) reportViolation(err error) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	if g.report.ViolationCount++; g.report.ViolationCount <= maxExampleCount {
 		g.report.Violations = append(g.report.Violations, err.Error())
 	}
@@ -111,8 +111,8 @@ func (g *generator) reportViolation(err error) {
 
 // reportError records a failed operation.
 func (g *generator) reportError(err error) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	if g.report.ErrorCount++; g.report.ErrorCount <= maxExampleCount {
 		g.report.Errors = append(g.report.Errors, err.Error())
 	}
@@ -120,7 +120,7 @@ func (g *generator) reportError(err error) {
 
 // addCount adds to a named counter of the result.
 func (g *generator) addCount(name string, count int64) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	g.report.Counts[name] += count
 }

@@ -73,8 +73,8 @@ func (g *generator) measure(warmup, duration time.Duration, run operation) error
 }
 
 func (g *generator) takeSamples() [][]sample {
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	var samples [][]sample
 	for _, recorded := range g.workers {
 		samples, recorded.samples = append(samples, recorded.samples), nil

@@ -36,8 +36,8 @@ type slowWrite struct {
 
 func (g *generator) newWorker() *worker {
 	created := &worker{generator: g, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	g.workers = append(g.workers, created)
 	return created
 }

@@ -19,7 +19,7 @@ func runLarge(g *generator) error {
 	size := int64(g.Size)
 	var remainingCount atomic.Int64
 	remainingCount.Store(int64(max(1, g.getShare(g.KeyCount))))
-	var mu sync.Mutex
+	var mutex sync.Mutex
 	var keys []string
 	err := g.measure(0, g.Duration/2, func(w *worker) bool {
 		if remainingCount.Add(-1) < 0 {
@@ -29,8 +29,8 @@ func runLarge(g *generator) error {
 		err := w.put(key, size, client.Condition{})
 		w.record(kindPut, size, err)
 		if err == nil {
-			mu.Lock()
-			defer mu.Unlock()
+			mutex.Lock()
+			defer mutex.Unlock()
 			keys = append(keys, key)
 		}
 		return true

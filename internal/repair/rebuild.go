@@ -69,13 +69,13 @@ func (l *leader) pickTarget(diskIDs []uint32, fragmentIndex int, isExcluded func
 
 // serverLoad counts the rebuilds that are in flight to each address.
 type serverLoad struct {
-	mu     sync.Mutex
+	mutex  sync.Mutex
 	counts map[string]int
 }
 
 func (s *serverLoad) addCount(address string, delta int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.counts == nil {
 		s.counts = map[string]int{}
 	}
@@ -83,8 +83,8 @@ func (s *serverLoad) addCount(address string, delta int) {
 }
 
 func (s *serverLoad) getCount(address string) int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	return s.counts[address]
 }
 

@@ -150,7 +150,7 @@ func TestCallShardsAnswersEachShardOnce(t *testing.T) {
 		router := cluster.newConnectedRouter()
 		failNode(1)
 		time.AfterFunc(electionTime, func() { cluster.leaderID.Store(3) })
-		var mu sync.Mutex
+		var mutex sync.Mutex
 		var answeredIDs []uint32
 		shardIDs, startTime := []uint32{0, 1, 2, 3, 4, 5}, time.Now()
 		require.NoError(t, router.CallShards(t.Context(), shardIDs, func(ctx context.Context, address string, shardIDs []uint32) ([]*protocol.Redirect, error) {
@@ -159,8 +159,8 @@ func TestCallShardsAnswersEachShardOnce(t *testing.T) {
 				Method: protocol.Method_LIST_OBJECTS, Message: &protocol.ListObjectsRequest{ShardIds: shardIDs}, Response: response,
 			})
 			if err == nil && len(response.Redirects) == 0 {
-				mu.Lock()
-				defer mu.Unlock()
+				mutex.Lock()
+				defer mutex.Unlock()
 				answeredIDs = append(answeredIDs, shardIDs...)
 			}
 			return response.Redirects, err

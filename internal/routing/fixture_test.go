@@ -39,7 +39,7 @@ type fakeCluster struct {
 	proposeCount atomic.Int64
 	getMapCount  atomic.Int64
 
-	mu sync.Mutex
+	mutex sync.Mutex
 	// views holds each server's cached map; element 0 is the control group's.
 	views [nodeCount + 1]*clustermap.View
 }
@@ -67,8 +67,8 @@ func runCluster(t *testing.T, test func(t *testing.T, cluster *fakeCluster)) {
 
 // publish commits a change, which only the given servers' caches receive.
 func (c *fakeCluster) publish(delta *protocol.ClusterMap, nodeIDs ...uint32) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	view, err := c.views[0].Apply(delta)
 	require.NoError(c.t, err)
 	for _, index := range append(nodeIDs, 0) {
@@ -77,8 +77,8 @@ func (c *fakeCluster) publish(delta *protocol.ClusterMap, nodeIDs ...uint32) {
 }
 
 func (c *fakeCluster) getView(index uint32) *clustermap.View {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	return c.views[index]
 }
 

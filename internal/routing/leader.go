@@ -30,7 +30,7 @@ type leaderCache struct {
 	probeLimiter *rate.Limiter
 	cursor       atomic.Uint32
 
-	mu sync.Mutex
+	mutex sync.Mutex
 	// changed, if not nil, is closed when a new leader is learned.
 	changed chan struct{}
 }
@@ -67,8 +67,8 @@ func (c *leaderCache) setAddress(address string) {
 	if c.getAddress() == address {
 		return
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.address.Store(new(address))
 	if c.changed != nil {
 		close(c.changed)
@@ -84,8 +84,8 @@ func (c *leaderCache) forget(address string) {
 }
 
 func (c *leaderCache) watch() <-chan struct{} {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.changed == nil {
 		c.changed = make(chan struct{})
 	}

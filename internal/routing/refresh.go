@@ -54,10 +54,10 @@ func (r *Router) PromptRefresh() {
 // awaitRefresh waits for a round that is sent after the call.
 func (r *Router) awaitRefresh(ctx context.Context, trigger chan<- struct{}) error {
 	r.start()
-	r.mu.Lock()
+	r.mutex.Lock()
 	round := r.nextRound
 	async.Notify(trigger)
-	r.mu.Unlock()
+	r.mutex.Unlock()
 	select {
 	case <-round.done:
 		return round.err
@@ -89,8 +89,8 @@ func (r *Router) runRefreshes() {
 }
 
 func (r *Router) takeRound() *refreshRound {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for _, trigger := range [...]chan struct{}{r.urgentRefresh, r.lazyRefresh} {
 		select {
 		case <-trigger:

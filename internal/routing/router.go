@@ -49,7 +49,7 @@ type Router struct {
 
 	urgentRefresh, lazyRefresh chan struct{}
 
-	mu          sync.Mutex
+	mutex       sync.Mutex
 	subscribers map[chan struct{}]struct{}
 	// watchError is why the last poll of the map failed, or nil.
 	watchError error
@@ -106,9 +106,9 @@ func (r *Router) WaitForView(ctx context.Context, minEpoch uint64) (*clustermap.
 		if view := r.View(); view != nil && view.Epoch() >= minEpoch {
 			return view, nil
 		}
-		r.mu.Lock()
+		r.mutex.Lock()
 		view, watchError, stateChanged := r.view.Load(), r.watchError, r.stateChanged
-		r.mu.Unlock()
+		r.mutex.Unlock()
 		switch {
 		case view != nil && view.Epoch() >= minEpoch:
 			return view, nil
@@ -130,7 +130,7 @@ func (r *Router) WaitForView(ctx context.Context, minEpoch uint64) (*clustermap.
 // Install applies a map or a delta and retains its records. It ignores one that is
 // not newer, and fetches the missing changes for a delta that starts after the cached epoch.
 func (r *Router) Install(clusterMap *protocol.ClusterMap) {
-	r.mu.Lock()
+	r.mutex.Lock()
 	previous := r.view.Load()
 	view, err := previous.Apply(clusterMap)
 	if err == nil && view != previous {
@@ -140,7 +140,7 @@ func (r *Router) Install(clusterMap *protocol.ClusterMap) {
 			async.Notify(subscriber)
 		}
 	}
-	r.mu.Unlock()
+	r.mutex.Unlock()
 	if err != nil {
 		r.PromptRefresh()
 	}
@@ -160,12 +160,12 @@ func (r *Router) broadcastLocked() {
 func (r *Router) Subscribe() (changed <-chan struct{}, cancel func()) {
 	r.start()
 	subscriber := make(chan struct{}, 1)
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.subscribers[subscriber] = struct{}{}
 	return subscriber, func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
 		delete(r.subscribers, subscriber)
 	}
 }

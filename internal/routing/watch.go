@@ -40,14 +40,14 @@ func (r *Router) watchMap() {
 }
 
 func (r *Router) getWatchError() error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	return r.watchError
 }
 
 func (r *Router) setWatchError(err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if err != nil && r.watchError == nil && r.ctx.Err() == nil {
 		r.options.Logger.Debug("no metadata server provides the cluster map", "error", err)
 	}

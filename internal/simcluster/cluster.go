@@ -56,7 +56,7 @@ type Cluster struct {
 	options Options
 	secrets *inventory.Secrets
 
-	mu          sync.Mutex
+	mutex       sync.Mutex
 	inventory   inventory.Inventory
 	nodes       []*Node
 	adminConfig config.Client
@@ -98,8 +98,8 @@ func Start(t testing.TB, configure func(*Options)) *Cluster {
 
 // AddNode adds a server to the inventory and starts it, without waiting for it to join.
 func (c *Cluster) AddNode(role string) *Node {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.addServer(role)
 	c.startNewNodes()
 	return c.nodes[len(c.nodes)-1]
@@ -134,8 +134,8 @@ func (c *Cluster) startNewNodes() {
 
 // ListNodes returns the nodes of a role, or all of them for "".
 func (c *Cluster) ListNodes(role string) []*Node {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(simulated *Node) bool { return role != "" && simulated.Config.Role != role })
 }
 
@@ -149,8 +149,8 @@ func (c *Cluster) GetNode(name string) *Node {
 
 // NewClientConfig returns an administrator's configuration that dials from the named host.
 func (c *Cluster) NewClientConfig(host string) config.Client {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	clientConfig := c.adminConfig
 	clientConfig.Dial = c.Network.Host(host).Dial
 	return clientConfig

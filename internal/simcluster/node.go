@@ -21,7 +21,7 @@ type Node struct {
 	cluster     *Cluster
 	clockOffset atomic.Int64
 
-	mu         sync.Mutex
+	mutex      sync.Mutex
 	fileSystem *filesystem.Memory
 	running    *node.Node
 	// closeRunning closes running, or waits until it has been closed after a failure.
@@ -43,8 +43,8 @@ func (n *Node) Start() error {
 		configure(n.Config.Name, &environment)
 	}
 	running, err := node.Start(n.Config, environment)
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	if err == nil {
 		n.running, n.closeRunning = running, closeOnFailure(running)
 	}
@@ -74,15 +74,15 @@ func closeOnFailure(running *node.Node) (closeNow func()) {
 
 // GetRunning returns the server, or nil if it is stopped. A server that has failed by itself is returned until Kill.
 func (n *Node) GetRunning() *node.Node {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	return n.running
 }
 
 // GetFileSystem returns the present file system. Kill and PowerOff replace it with a copy.
 func (n *Node) GetFileSystem() *filesystem.Memory {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	return n.fileSystem
 }
 
@@ -122,10 +122,10 @@ func (n *Node) SetClockOffset(offset time.Duration) { n.clockOffset.Store(int64(
 // stop requires that the host is already cut off, so that nothing which the
 // server does after the copy of its file system is visible to anyone.
 func (n *Node) stop(survive func(*filesystem.Memory) *filesystem.Memory) {
-	n.mu.Lock()
+	n.mutex.Lock()
 	closeRunning := n.closeRunning
 	n.running, n.closeRunning, n.fileSystem = nil, nil, survive(n.fileSystem)
-	n.mu.Unlock()
+	n.mutex.Unlock()
 	if closeRunning != nil {
 		closeRunning()
 	}

@@ -23,14 +23,14 @@ func (s *signal) broadcast() {
 	}
 }
 
-// wait releases mu until a broadcast, the closing of done, or deadline unless that is zero.
-func (s *signal) wait(mu *sync.Mutex, done <-chan struct{}, deadline time.Time) {
+// wait releases mutex until a broadcast, the closing of done, or deadline unless that is zero.
+func (s *signal) wait(mutex *sync.Mutex, done <-chan struct{}, deadline time.Time) {
 	if s.channel == nil {
 		s.channel = make(chan struct{})
 	}
 	channel := s.channel
-	mu.Unlock()
-	defer mu.Lock()
+	mutex.Unlock()
+	defer mutex.Lock()
 	var timer <-chan time.Time
 	if !deadline.IsZero() {
 		timer = time.After(time.Until(deadline))
@@ -110,9 +110,9 @@ func (c *connection) checkLocked(operation string, deadline time.Time) error {
 }
 
 func (c *connection) Read(target []byte) (int, error) {
-	mu, p := &c.host.network.mu, c.incoming
-	mu.Lock()
-	defer mu.Unlock()
+	mutex, p := &c.host.network.mutex, c.incoming
+	mutex.Lock()
+	defer mutex.Unlock()
 	for {
 		if err := c.checkLocked("read", c.readDeadline); err != nil {
 			return 0, err
@@ -129,14 +129,14 @@ func (c *connection) Read(target []byte) (int, error) {
 		case wakeTime.IsZero() || p.segments[0].arrivalTime.Before(wakeTime):
 			wakeTime = p.segments[0].arrivalTime
 		}
-		p.changed.wait(mu, nil, wakeTime)
+		p.changed.wait(mutex, nil, wakeTime)
 	}
 }
 
 func (c *connection) Write(data []byte) (writeCount int, err error) {
 	n, p := c.host.network, c.outgoing
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	for writeCount < len(data) {
 		if err := c.checkLocked("write", c.writeDeadline); err != nil {
 			return writeCount, err
@@ -146,7 +146,7 @@ func (c *connection) Write(data []byte) (writeCount int, err error) {
 		}
 		byteCount := min(len(data)-writeCount, windowBytes-p.byteCount)
 		if byteCount == 0 {
-			p.changed.wait(&n.mu, nil, c.writeDeadline)
+			p.changed.wait(&n.mutex, nil, c.writeDeadline)
 			continue
 		}
 		p.segments = append(p.segments, segment{slices.Clone(data[writeCount:][:byteCount]), time.Now().Add(n.getDelayLocked(p.link))})
@@ -170,8 +170,8 @@ func (c *connection) closeLocked() {
 }
 
 func (c *connection) update(change func()) {
-	c.host.network.mu.Lock()
-	defer c.host.network.mu.Unlock()
+	c.host.network.mutex.Lock()
+	defer c.host.network.mutex.Unlock()
 	change()
 }
 

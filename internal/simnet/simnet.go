@@ -16,8 +16,8 @@ type link struct{ from, to string }
 
 // Network connects hosts. Its methods are safe for concurrent use.
 type Network struct {
-	// mu guards the whole network, its hosts and their connections.
-	mu        sync.Mutex
+	// mutex guards the whole network, its hosts and their connections.
+	mutex     sync.Mutex
 	hosts     map[string]*Host
 	listeners map[string]*listener
 	// addressOwners remembers which host last listened on an address.
@@ -59,8 +59,8 @@ func (n *Network) Host(name string) *Host {
 
 // update changes the faults and wakes everything that they may have blocked.
 func (n *Network) update(change func()) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	change()
 	n.faultsChanged.broadcast()
 	for c := range n.connections {
@@ -165,8 +165,8 @@ func (h *Host) isCrashedLocked() bool { return h.network.hosts[h.name] != h }
 // Listen accepts connections to address, which may be any string that is not in use.
 func (h *Host) Listen(address string) (net.Listener, error) {
 	n := h.network
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	switch {
 	case h.isCrashedLocked():
 		return nil, newOpError("listen", address, syscall.ENETDOWN)
@@ -181,8 +181,8 @@ func (h *Host) Listen(address string) (net.Listener, error) {
 // Dial connects to address. It waits while either direction is blocked, and is refused without a listener.
 func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 	n := h.network
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	for {
 		owner := n.addressOwners[address]
 		switch l := n.listeners[address]; {
@@ -191,7 +191,7 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 		case h.isCrashedLocked():
 			return nil, newOpError("dial", address, syscall.ENETDOWN)
 		case n.isBlockedLocked(link{h.name, owner}) || n.isBlockedLocked(link{owner, h.name}):
-			n.faultsChanged.wait(&n.mu, ctx.Done(), time.Time{})
+			n.faultsChanged.wait(&n.mutex, ctx.Done(), time.Time{})
 		case l == nil:
 			return nil, newOpError("dial", address, syscall.ECONNREFUSED)
 		default:
@@ -213,13 +213,13 @@ type listener struct {
 
 func (l *listener) Accept() (net.Conn, error) {
 	n := l.host.network
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	for len(l.backlog) == 0 {
 		if l.isClosed {
 			return nil, newOpError("accept", l.address, net.ErrClosed)
 		}
-		l.changed.wait(&n.mu, nil, time.Time{})
+		l.changed.wait(&n.mutex, nil, time.Time{})
 	}
 	c := l.backlog[0]
 	l.backlog = slices.Delete(l.backlog, 0, 1)
@@ -227,8 +227,8 @@ func (l *listener) Accept() (net.Conn, error) {
 }
 
 func (l *listener) Close() error {
-	l.host.network.mu.Lock()
-	defer l.host.network.mu.Unlock()
+	l.host.network.mutex.Lock()
+	defer l.host.network.mutex.Unlock()
 	l.closeLocked()
 	return nil
 }

@@ -41,7 +41,7 @@ type writeLoad struct {
 	successCount atomic.Int64
 	cancel       context.CancelFunc
 	writers      sync.WaitGroup
-	mu           sync.Mutex
+	mutex        sync.Mutex
 	writes       []recordedWrite
 }
 
@@ -63,9 +63,9 @@ func startWriteLoad(t *testing.T, store *client.Client) *writeLoad {
 				if write.version, write.err = info.Version, err; err == nil {
 					load.successCount.Add(1)
 				}
-				load.mu.Lock()
+				load.mutex.Lock()
 				load.writes = append(load.writes, write)
-				load.mu.Unlock()
+				load.mutex.Unlock()
 				time.Sleep(10 * time.Millisecond)
 			}
 		})
