@@ -171,7 +171,7 @@ func (c *Client) CompleteUpload(ctx context.Context, bucket, key, uploadID strin
 			return err
 		}
 		if len(parts) == 0 || len(parts) > MaxPartCount {
-			return fmt.Errorf("%w: got %d parts, expected 1 to %d", ErrInvalidPart, len(parts), MaxPartCount)
+			return fmt.Errorf("%w: the list has %d parts, expected 1 to %d", ErrInvalidPart, len(parts), MaxPartCount)
 		}
 		checksum := combineChecksums(parts)
 		object := &protocol.Object{Checksum: checksum[:], Etag: options.ETag, PartCount: uint32(len(parts))}

@@ -44,7 +44,7 @@ neither TCP nor the client ever sends such a copy. Only answered requests and on
 - **A fixed duration gives a fixed amount of testing.** One 13-minute outage filled a whole simulated run, which then failed its own coverage
   check. A run now has at least ten rounds.
 - **Orphans can be counted after healing.** Healing took 17 simulated minutes in one run, and the single count that followed met fragments
-  that had just been condemned. The count now starts when the load stops, with the same limit.
+  that had just been queued for deletion. The count now starts when the load stops, with the same limit.
 - **`fsck` should start repairs, to shorten the runs.** It was written and removed: the harness runs `fsck`, so it would no longer have shown
   that the audits find damage by themselves.
 - **The final check is soon enough.** The empty-disk mutant makes Raft exchange rejections without a pause, and ten rounds took minutes. A

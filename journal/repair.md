@@ -10,7 +10,7 @@ these counts, not built.
 |---|---|
 | An index by disk | k+m more writes and deletes on every commit, to speed up a rare event |
 | A bounded priority queue, refilled by scans | With 16,000 entries, 110 scans of the shard |
-| A census, then one scan per number of spare fragments | At most m+2 scans, and no queue |
+| A summary scan, then one scan per number of spare fragments | At most m+2 scans, and no queue |
 
 ## Decision
 

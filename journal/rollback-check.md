@@ -12,7 +12,7 @@ nodes can tell. `TestDamagedServerDoesNotVote` fails for its rolled-back cases w
 - **A co-voter's answer counts only if it comes from the store that the map lists.** An emptied co-voter answers 0
   in good faith.
 - **The map is as old as the disk**, so each metadata server's answer comes with its newer map, and the newest map
-  decides who must answer. A map that lists another store for this node also condemns the disk.
+  decides who must answer. A map that lists another store for this node also invalidates the disk.
 - **A majority of all nodes suffices only after 2 s.** Co-voters witness every Raft message, while storage servers
   learn counts through heartbeats, a second or two late. Without the wait, a restart of the whole cluster would often
   pass on the weaker evidence just before the better witness came up. The price is 2 s at a restart while a

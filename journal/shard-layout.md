@@ -21,7 +21,7 @@ memtable inserts, nearly all of it cache misses in the skip list.
 - **Garbage has no index by version.** `ExtendRead` needs one, but it would cost every overwrite a write and a delete.
   Garbage is keyed by shard time in 256 slots per lease, and `ExtendRead` probes them from the newest. A reader renews
   after a third of a lease, so it needs about 85 reads. Fewer slots would release garbage in larger bursts.
-- **Condemnation trusts the garbage row's copy of the stripe**, which saves reading a row that is minutes old. Repair
+- **Garbage collection trusts the garbage row's copy of the stripe**, which saves reading a row that is minutes old. Repair
   of a superseded stripe makes that copy stale, so it marks all present garbage as stale with one timestamp.
 - **Queues have cursors, and are trimmed once a minute.** A range tombstone per tick and shard would be hundreds a
   second, and Pebble refragments a memtable's range tombstones after each. Up to 256 rows are deleted one by one.

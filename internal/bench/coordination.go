@@ -52,8 +52,8 @@ func (g *generator) waitForAll() error {
 	return err
 }
 
-// agreeOnStart returns the same time, slightly in the future, in every generator.
-func (g *generator) agreeOnStart() (int64, error) {
+// negotiateStartTime returns the same time, slightly in the future, in every generator.
+func (g *generator) negotiateStartTime() (int64, error) {
 	if g.GeneratorCount == 1 {
 		return g.getTime(), nil
 	}

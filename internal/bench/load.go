@@ -48,7 +48,7 @@ func (g *generator) forEachOwnKey(keyCount int, size int64, task func(w *worker,
 
 // measure runs one phase of load in all generators, from a common start time.
 func (g *generator) measure(warmup, duration time.Duration, run operation) error {
-	start, err := g.agreeOnStart()
+	start, err := g.negotiateStartTime()
 	if err != nil {
 		return err
 	}

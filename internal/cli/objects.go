@@ -160,7 +160,7 @@ func (a *application) newWaitCommand() *cobra.Command {
 func (a *application) newResolveCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "resolve BUCKET/KEY WRITE_ID",
-		Short: "Settle a write whose outcome is unknown",
+		Short: "Resolve a write whose outcome is unknown",
 		Long:  "Print the write's outcome. If it has none yet, abort it, so that it can never commit.",
 		Args:  cobra.ExactArgs(2),
 		RunE: a.runOnObject(0, func(ctx context.Context, store *client.Client, bucket, key string, arguments []string) error {

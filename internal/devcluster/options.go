@@ -55,7 +55,7 @@ func (o Options) checkChange(previous Options) error {
 func (o Options) buildInventory(directory string) (inventory.Inventory, error) {
 	nodeCount := o.MetadataNodeCount + o.GatewayCount + o.StorageNodeCount
 	if min(o.MetadataNodeCount, o.StorageNodeCount) < 1 || o.GatewayCount < 0 || nodeCount > maxPortCount {
-		return inventory.Inventory{}, fmt.Errorf("a local cluster has at least one metadata and one storage node, and at most %d nodes; got %d metadata, %d storage and %d gateways",
+		return inventory.Inventory{}, fmt.Errorf("a local cluster has at least one metadata and one storage node, and at most %d nodes; the options have %d metadata, %d storage and %d gateways",
 			maxPortCount, o.MetadataNodeCount, o.StorageNodeCount, o.GatewayCount)
 	}
 	result := inventory.Inventory{TLS: &o.TLS, Settings: o.Settings}

@@ -91,7 +91,7 @@ func (s *Server) registerMetrics() {
 	addShardGauge("led_shards", "Shards that this server leads.", func(*shard.Stats) uint64 { return 1 })
 	addShardGauge("objects", "Objects in the led shards.", func(stats *shard.Stats) uint64 { return stats.ObjectCount })
 	addShardGauge("object_bytes", "Size of the objects in the led shards.", func(stats *shard.Stats) uint64 { return stats.ObjectBytes })
-	addShardGauge("queued_deletes", "Condemned fragments in the led shards whose deletion is not acknowledged.", countQueuedDeletes)
+	addShardGauge("queued_deletes", "Dead fragments in the led shards whose deletion is not acknowledged.", countQueuedDeletes)
 }
 
 func countQueuedDeletes(stats *shard.Stats) (count uint64) {

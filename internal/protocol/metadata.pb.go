@@ -725,7 +725,7 @@ type GetVerdictsRequest struct {
 	DiskId uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// Concatenated fragment IDs.
 	FragmentIds []byte `protobuf:"bytes,2,opt,name=fragment_ids,json=fragmentIds,proto3" json:"fragment_ids,omitempty"`
-	// Must equal Disk.store_id, so that a cluster judges only the disks that it has admitted.
+	// Must equal Disk.store_id, so that a cluster issues verdicts only for the disks that it has admitted.
 	DiskStoreId   uint64 `protobuf:"fixed64,3,opt,name=disk_store_id,json=diskStoreId,proto3" json:"disk_store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

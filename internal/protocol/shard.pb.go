@@ -964,7 +964,7 @@ func (x *SetTags) GetTagsRevision() uint64 {
 	return 0
 }
 
-// ExtendRead restarts the read lease of a version that is not condemned, and
+// ExtendRead restarts the read lease of a version that is not queued for deletion, and
 // returns the present locations of a range of it.
 type ExtendRead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`

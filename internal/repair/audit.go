@@ -113,8 +113,8 @@ func (l *leader) handleDamage(ctx context.Context, inspections []inspection) {
 			continue
 		}
 		l.logger.Warn("found a stripe with missing or corrupt fragments", "attempt", protocol.AttemptID(inspected.stripe.AttemptId), "count", inspected.damaged.countFragments())
-		a := l.topology.Load().assessStripe(inspected)
-		if plan := l.planRepair(a); plan != nil && len(plan.DiskIds) == a.misplaced.countFragments() && group.startRebuild(ctx, plan, nil) != nil {
+		health := l.topology.Load().evaluateStripe(inspected)
+		if plan := l.planRepair(health); plan != nil && len(plan.DiskIds) == health.misplaced.countFragments() && group.startRebuild(ctx, plan, nil) != nil {
 			break
 		}
 	}

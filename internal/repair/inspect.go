@@ -60,7 +60,7 @@ func (s checkScope) hasDisk(diskID uint32) bool { return s.disks == nil || s.dis
 
 // inspectStripes returns one inspection per stripe. A fragment may have been
 // deleted rightly since its stripe was read, so each finding is compared with
-// the shard afterwards: a condemned stripe has none, and a moved one is checked again.
+// the shard afterwards: a dead stripe has none, and a moved one is checked again.
 func (r replica) inspectStripes(ctx context.Context, stripes []*protocol.Stripe, scope checkScope) ([]inspection, error) {
 	inspections := r.checkFragments(ctx, stripes, scope)
 	hasFinding := func(i inspection) bool { return i.damaged|i.unanswered != 0 }

@@ -100,7 +100,7 @@ func (l *leader) rebalanceShard(limiter *rate.Limiter) error {
 	_, err = l.scanStripes(l.ctx, func(records []shard.StripeRecord) error {
 		for _, record := range records {
 			stripe := record.Stripe
-			if protocol.AttemptID(stripe.AttemptId).UnixMilli() > newestUnixMs || l.topology.Load().assessStripe(inspection{stripe: stripe}).unavailable != 0 {
+			if protocol.AttemptID(stripe.AttemptId).UnixMilli() > newestUnixMs || l.topology.Load().evaluateStripe(inspection{stripe: stripe}).unavailable != 0 {
 				continue
 			}
 			plan := l.planMove(stripe, excessBytes)

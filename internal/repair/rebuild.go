@@ -25,25 +25,25 @@ const (
 	purposeRebalance = "rebalance"
 )
 
-// assessment combines an inspection with the map.
-type assessment struct {
+// stripeHealth combines an inspection with the map.
+type stripeHealth struct {
 	inspection
 	// unavailable fragments cannot be read now; misplaced ones need a new location.
 	unavailable, misplaced fragmentSet
 }
 
-func (t *topology) assessStripe(inspected inspection) assessment {
-	a := assessment{inspection: inspected, unavailable: inspected.damaged, misplaced: inspected.damaged}
+func (t *topology) evaluateStripe(inspected inspection) stripeHealth {
+	health := stripeHealth{inspection: inspected, unavailable: inspected.damaged, misplaced: inspected.damaged}
 	for fragmentIndex, diskID := range inspected.stripe.DiskIds {
-		health := t.health[diskID]
-		if health.isUnreachable {
-			a.unavailable |= 1 << fragmentIndex
+		disk := t.health[diskID]
+		if disk.isUnreachable {
+			health.unavailable |= 1 << fragmentIndex
 		}
-		if health.mustEvacuate() {
-			a.misplaced |= 1 << fragmentIndex
+		if disk.mustEvacuate() {
+			health.misplaced |= 1 << fragmentIndex
 		}
 	}
-	return a
+	return health
 }
 
 // pickTarget returns a disk for one fragment that obeys the placement rule together with the other diskIDs.
@@ -90,12 +90,12 @@ func (s *serverLoad) getCount(address string) int {
 
 // planRepair assigns a disk to as many misplaced fragments as have a valid one,
 // unavailable fragments first. It returns nil if nothing can be moved now.
-func (l *leader) planRepair(a assessment) *protocol.ReplaceFragments {
-	if a.countSpareFragments(a.unavailable) < 0 {
+func (l *leader) planRepair(health stripeHealth) *protocol.ReplaceFragments {
+	if health.countSpareFragments(health.unavailable) < 0 {
 		return nil
 	}
-	plan, diskIDs := &protocol.ReplaceFragments{Expected: a.stripe}, slices.Clone(a.stripe.DiskIds)
-	for _, fragments := range []fragmentSet{a.misplaced & a.unavailable, a.misplaced &^ a.unavailable} {
+	plan, diskIDs := &protocol.ReplaceFragments{Expected: health.stripe}, slices.Clone(health.stripe.DiskIds)
+	for _, fragments := range []fragmentSet{health.misplaced & health.unavailable, health.misplaced &^ health.unavailable} {
 		for fragmentIndex := range diskIDs {
 			if !fragments.hasIndex(fragmentIndex) {
 				continue

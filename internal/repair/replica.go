@@ -86,7 +86,7 @@ func (r replica) scanStripes(ctx context.Context, visit func([]shard.StripeRecor
 	return readTime, nil
 }
 
-// findStripe returns the present form of a stripe, or nil if it was condemned.
+// findStripe returns the present form of a stripe, or nil if it was queued for deletion.
 func (r replica) findStripe(stripe *protocol.Stripe) (*protocol.Stripe, error) {
 	return r.machine.FindStripe(r.options.Host.DB(), protocol.AttemptID(stripe.AttemptId))
 }

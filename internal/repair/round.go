@@ -11,14 +11,14 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/shard"
 )
 
-// A round takes a census of the shard's stripes, and then scans them once for
+// A round counts the shard's stripes by redundancy, and then scans them once for
 // each number of spare fragments that needs repair, lowest first. So the most
 // endangered stripes come first without a queue that grows with the shard.
 
 // idleTimePerScan bounds the share of a processor that one shard's repeated rounds use.
 const idleTimePerScan = 100
 
-type census struct {
+type stripeSummary struct {
 	degradedCount, unreadableCount uint64
 	// spareCounts holds the spare fragment counts of the readable stripes with a misplaced fragment.
 	spareCounts map[int]bool
@@ -52,17 +52,17 @@ func (l *leader) runRound(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	c, err := l.takeCensus(ctx, topology)
+	summary, err := l.summarizeStripes(ctx, topology)
 	if err != nil {
 		return 0, err
 	}
-	drainedDiskIDs := slices.DeleteFunc(slices.Clone(drainingDiskIDs), func(diskID uint32) bool { return c.referencedDisks[diskID] })
+	drainedDiskIDs := slices.DeleteFunc(slices.Clone(drainingDiskIDs), func(diskID uint32) bool { return summary.referencedDisks[diskID] })
 	l.updateReport(func(report *protocol.RepairReport) {
-		report.DegradedStripeCount, report.UnreadableStripeCount, report.DrainedDiskIds = c.degradedCount, c.unreadableCount, drainedDiskIDs
+		report.DegradedStripeCount, report.UnreadableStripeCount, report.DrainedDiskIds = summary.degradedCount, summary.unreadableCount, drainedDiskIDs
 	})
 	repairedCount := 0
-	for _, spareCount := range slices.Sorted(maps.Keys(c.spareCounts)) {
-		count, err := l.repairStripes(ctx, spareCount, c.suspectDisks)
+	for _, spareCount := range slices.Sorted(maps.Keys(summary.spareCounts)) {
+		count, err := l.repairStripes(ctx, spareCount, summary.suspectDisks)
 		if err != nil {
 			return 0, err
 		}
@@ -74,10 +74,10 @@ func (l *leader) runRound(ctx context.Context) (time.Duration, error) {
 	}
 	// A lost disk is not fenced, so even after a clean round a late commit may name it.
 	delay := topology.view.Settings().RepairDelay()
-	if c.degradedCount > 0 || len(c.suspectDisks) > 0 || len(drainedDiskIDs) < len(drainingDiskIDs) {
+	if summary.degradedCount > 0 || len(summary.suspectDisks) > 0 || len(drainedDiskIDs) < len(drainingDiskIDs) {
 		delay = topology.getRetryInterval()
 	}
-	return max(delay, idleTimePerScan*c.readTime), nil
+	return max(delay, idleTimePerScan*summary.readTime), nil
 }
 
 // fenceDisks records the map's draining and removed disks in the shard, and returns
@@ -101,23 +101,23 @@ func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDi
 	return drainingDiskIDs, l.proposeCommand(ctx, &protocol.Command{Operation: &protocol.Command_FenceDisks{FenceDisks: fence}})
 }
 
-// takeCensus also clears the suspicion of each disk that has all its fragments.
-func (l *leader) takeCensus(ctx context.Context, topology *topology) (*census, error) {
-	c := &census{spareCounts: map[int]bool{}, referencedDisks: diskSet{}, suspectDisks: diskSet{}}
+// summarizeStripes also clears the suspicion of each disk that has all its fragments.
+func (l *leader) summarizeStripes(ctx context.Context, topology *topology) (*stripeSummary, error) {
+	summary := &stripeSummary{spareCounts: map[int]bool{}, referencedDisks: diskSet{}, suspectDisks: diskSet{}}
 	scope := checkScope{disks: l.takeReachableDisks(l.suspectDisks)}
 	if len(scope.disks) == 0 && !topology.hasUnhealthyDisk {
-		return c, nil
+		return summary, nil
 	}
 	var err error
-	c.readTime, err = l.scanStripes(ctx, func(records []shard.StripeRecord) error {
+	summary.readTime, err = l.scanStripes(ctx, func(records []shard.StripeRecord) error {
 		inspections, err := l.inspectStripes(ctx, listStripes(records), scope)
 		for index, inspected := range inspections {
-			c.addStripe(topology.assessStripe(inspected), records[index])
+			summary.addStripe(topology.evaluateStripe(inspected), records[index])
 		}
 		// A large shard takes minutes to scan, so the counts so far are reported as lower bounds.
 		l.updateReport(func(report *protocol.RepairReport) {
-			report.DegradedStripeCount = max(report.DegradedStripeCount, c.degradedCount)
-			report.UnreadableStripeCount = max(report.UnreadableStripeCount, c.unreadableCount)
+			report.DegradedStripeCount = max(report.DegradedStripeCount, summary.degradedCount)
+			report.UnreadableStripeCount = max(report.UnreadableStripeCount, summary.unreadableCount)
 		})
 		return err
 	})
@@ -125,26 +125,26 @@ func (l *leader) takeCensus(ctx context.Context, topology *topology) (*census, e
 		err = l.confirmLeadership(ctx)
 	}
 	if err != nil {
-		c.suspectDisks = scope.disks
+		summary.suspectDisks = scope.disks
 	}
-	l.addDisks(l.suspectDisks, c.suspectDisks)
-	return c, err
+	l.addDisks(l.suspectDisks, summary.suspectDisks)
+	return summary, err
 }
 
-func (c *census) addStripe(a assessment, record shard.StripeRecord) {
+func (s *stripeSummary) addStripe(health stripeHealth, record shard.StripeRecord) {
 	for _, diskIDs := range [][]uint32{record.Stripe.DiskIds, record.RetiredDiskIDs} {
 		for _, diskID := range diskIDs {
-			c.referencedDisks[diskID] = true
+			s.referencedDisks[diskID] = true
 		}
 	}
-	a.addDisksTo(c.suspectDisks, a.damaged|a.unanswered)
-	if a.unavailable != 0 {
-		c.degradedCount++
+	health.addDisksTo(s.suspectDisks, health.damaged|health.unanswered)
+	if health.unavailable != 0 {
+		s.degradedCount++
 	}
-	if spareCount := a.countSpareFragments(a.unavailable); spareCount < 0 {
-		c.unreadableCount++
-	} else if a.misplaced != 0 {
-		c.spareCounts[spareCount] = true
+	if spareCount := health.countSpareFragments(health.unavailable); spareCount < 0 {
+		s.unreadableCount++
+	} else if health.misplaced != 0 {
+		s.spareCounts[spareCount] = true
 	}
 }
 
@@ -157,12 +157,12 @@ func (l *leader) repairStripes(ctx context.Context, maxSpareCount int, suspectDi
 			return err
 		}
 		for _, inspected := range inspections {
-			a := l.topology.Load().assessStripe(inspected)
-			if a.misplaced == 0 || a.countSpareFragments(a.unavailable) > maxSpareCount {
+			health := l.topology.Load().evaluateStripe(inspected)
+			if health.misplaced == 0 || health.countSpareFragments(health.unavailable) > maxSpareCount {
 				continue
 			}
-			if plan := l.planRepair(a); plan != nil {
-				if err := group.startRebuild(ctx, plan, func() { l.recordProgress(a, plan) }); err != nil {
+			if plan := l.planRepair(health); plan != nil {
+				if err := group.startRebuild(ctx, plan, func() { l.recordProgress(health, plan) }); err != nil {
 					return err
 				}
 			}
@@ -172,15 +172,15 @@ func (l *leader) repairStripes(ctx context.Context, maxSpareCount int, suspectDi
 	return group.waitForRebuilds(), err
 }
 
-// recordProgress keeps the degraded count current between censuses. The count
-// stays positive until a census has confirmed that no degraded stripe remains.
-func (l *leader) recordProgress(a assessment, plan *protocol.ReplaceFragments) {
-	remaining := a.unavailable
+// recordProgress keeps the degraded count current between summaries. The count
+// stays positive until a summary has confirmed that no degraded stripe remains.
+func (l *leader) recordProgress(health stripeHealth, plan *protocol.ReplaceFragments) {
+	remaining := health.unavailable
 	for _, fragmentIndex := range plan.FragmentIndexes {
 		remaining &^= 1 << fragmentIndex
 	}
 	l.updateReport(func(report *protocol.RepairReport) {
-		if a.unavailable != 0 && remaining == 0 && report.DegradedStripeCount > 1 {
+		if health.unavailable != 0 && remaining == 0 && report.DegradedStripeCount > 1 {
 			report.DegradedStripeCount--
 		}
 	})

@@ -84,7 +84,7 @@ func (c *groupCall) run(ctx context.Context) error {
 			}
 		}
 		if c.router.getStopCause(ctx) != nil {
-			return c.giveUp(ctx)
+			return c.newStopError(ctx)
 		}
 		if err := c.checkBucket(); err != nil {
 			return c.finish(nil, err)
@@ -228,7 +228,7 @@ func (c *groupCall) finish(ended []try, refusal error) error {
 	return refusal
 }
 
-func (c *groupCall) giveUp(ctx context.Context) error {
+func (c *groupCall) newStopError(ctx context.Context) error {
 	if success := c.settle(nil); success != nil {
 		return success.decodeResult(c.request.Response)
 	}
@@ -236,5 +236,5 @@ func (c *groupCall) giveUp(ctx context.Context) error {
 	if c.cache.groupID == protocol.ControlGroupID {
 		operation = fmt.Sprintf("%s on the control group", c.request.Method)
 	}
-	return newGiveUpError(operation, c.mayHaveTakenEffect, c.lastError, c.router.getStopCause(ctx))
+	return newRetryStopError(operation, c.mayHaveTakenEffect, c.lastError, c.router.getStopCause(ctx))
 }

@@ -38,7 +38,7 @@ func (r *Router) CallShards(ctx context.Context, shardIDs []uint32, call ShardsC
 			_ = async.WaitForSignal(ctx, r.ctx.Done(), computeRetryInterval(startTime))
 		}
 		if cause := r.getStopCause(ctx); cause != nil {
-			return newGiveUpError(fmt.Sprintf("query of %d of %d shards", len(caches), len(shardIDs)), false, shardsCall.lastError, cause)
+			return newRetryStopError(fmt.Sprintf("query of %d of %d shards", len(caches), len(shardIDs)), false, shardsCall.lastError, cause)
 		}
 		if err := shardsCall.runRound(ctx); err != nil {
 			return err

@@ -63,7 +63,7 @@ func TestSlowLeaderReceivesRequestOnce(t *testing.T) {
 	})
 }
 
-func TestGiveUpDistinguishesUnknownOutcome(t *testing.T) {
+func TestRetryStopDistinguishesUnknownOutcome(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		router := cluster.newConnectedRouter()
 		cluster.network.Stall(getHostName(1))

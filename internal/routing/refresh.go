@@ -37,7 +37,7 @@ func (r *Router) Refresh(ctx context.Context) (*clustermap.View, error) {
 			if lastError == nil {
 				lastError = r.getWatchError()
 			}
-			return nil, newGiveUpError("refresh the cluster map", false, lastError, r.getStopCause(ctx))
+			return nil, newRetryStopError("refresh the cluster map", false, lastError, r.getStopCause(ctx))
 		case !isRetryable(err):
 			return nil, err
 		}

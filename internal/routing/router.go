@@ -120,9 +120,9 @@ func (r *Router) WaitForView(ctx context.Context, minEpoch uint64) (*clustermap.
 		select {
 		case <-stateChanged:
 		case <-ctx.Done():
-			return nil, newGiveUpError("get the cluster map", false, watchError, ctx.Err())
+			return nil, newRetryStopError("get the cluster map", false, watchError, ctx.Err())
 		case <-r.ctx.Done():
-			return nil, newGiveUpError("get the cluster map", false, nil, errRouterClosed)
+			return nil, newRetryStopError("get the cluster map", false, nil, errRouterClosed)
 		}
 	}
 }
@@ -205,8 +205,8 @@ func (r *Router) GetSecrets(ctx context.Context, keyID string) ([]string, error)
 	}
 }
 
-// newGiveUpError reports that retries ended for cause. lastError, which may be nil, contributes its text only.
-func newGiveUpError(operation string, mayHaveTakenEffect bool, lastError, cause error) error {
+// newRetryStopError reports that retries ended for cause. lastError, which may be nil, contributes its text only.
+func newRetryStopError(operation string, mayHaveTakenEffect bool, lastError, cause error) error {
 	result := protocol.Errorf(protocol.Code_UNAVAILABLE, "%s: unavailable", operation)
 	if mayHaveTakenEffect {
 		result = protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "%s: outcome unknown", operation)

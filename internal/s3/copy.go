@@ -71,8 +71,8 @@ func (c *call) copyObject() error {
 	info, err := c.storeCopy(options)
 	if options.Identity != (client.Identity{}) && isSourceUnusable(err) || isDerivedIDConflict(err, options.Identity) {
 		// An earlier try of this call may have committed before the source changed.
-		if recalled, isRecorded, recallErr := c.recallWrite(options.Identity, options.Condition); isRecorded || recallErr != nil {
-			info, err = recalled, recallErr
+		if recorded, isRecorded, lookupErr := c.findRecordedWrite(options.Identity, options.Condition); isRecorded || lookupErr != nil {
+			info, err = recorded, lookupErr
 		}
 	}
 	if err != nil {

@@ -104,7 +104,7 @@ func (c *call) prepareRead(info *client.ObjectInfo, requested *client.Range) (se
 		}
 		selected = selection{http.StatusPartialContent, offset, length}
 	default:
-		c.offerChecksum(info, info.SystemMetadata)
+		c.addChecksumHeaders(info, info.SystemMetadata)
 	}
 	if selected.status == http.StatusPartialContent {
 		c.setHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, info.Size))
@@ -138,12 +138,12 @@ func (c *call) selectPart(info *client.ObjectInfo) (selection, error) {
 	if selected.length == 0 {
 		selected.status = http.StatusOK // Content-Range cannot express an empty range.
 	}
-	c.offerChecksum(info, parts[partNumber-1].SystemMetadata)
+	c.addChecksumHeaders(info, parts[partNumber-1].SystemMetadata)
 	return selected, nil
 }
 
-// offerChecksum sends the checksum in systemMetadata, which is the object's or a part's, if the client asked for it.
-func (c *call) offerChecksum(info *client.ObjectInfo, systemMetadata map[string]string) {
+// addChecksumHeaders sends the checksum in systemMetadata, which is the object's or a part's, if the client asked for it.
+func (c *call) addChecksumHeaders(info *client.ObjectInfo, systemMetadata map[string]string) {
 	if strings.EqualFold(c.request.Header.Get("X-Amz-Checksum-Mode"), "ENABLED") {
 		c.setChecksumHeaders(findChecksum(systemMetadata), getChecksumType(info.SystemMetadata))
 	}

@@ -82,10 +82,10 @@ func isDerivedIDConflict(err error, identity client.Identity) bool {
 	return identity.IdempotencyKey != "" && errors.Is(err, client.ErrWriteIDConflict)
 }
 
-// recallWrite returns the result of an earlier try of this write, whose inputs
+// findRecordedWrite returns the result of an earlier try of this write, whose inputs
 // may be gone or changed. isRecorded is false if there was none. If the version
 // has since been replaced, info holds only Version, WriteID and ModifiedAt.
-func (c *call) recallWrite(identity client.Identity, condition client.Condition) (info client.ObjectInfo, isRecorded bool, err error) {
+func (c *call) findRecordedWrite(identity client.Identity, condition client.Condition) (info client.ObjectInfo, isRecorded bool, err error) {
 	outcome, err := c.Client.GetOutcome(c.ctx, c.bucket, c.key, identity)
 	switch {
 	case err != nil:

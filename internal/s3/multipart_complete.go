@@ -58,8 +58,8 @@ func (c *call) completeUpload() error {
 		info, err = c.commitUpload(request, identity)
 	}
 	if isDerivedIDConflict(err, identity) || errors.Is(err, client.ErrUploadNotFound) {
-		if recalled, isRecorded, recallErr := c.recallWrite(identity, request.condition); isRecorded || recallErr != nil {
-			info, err = recalled, recallErr
+		if recorded, isRecorded, lookupErr := c.findRecordedWrite(identity, request.condition); isRecorded || lookupErr != nil {
+			info, err = recorded, lookupErr
 		}
 	}
 	if errors.Is(err, client.ErrInvalidPart) {

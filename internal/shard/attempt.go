@@ -95,8 +95,8 @@ func (t *transaction) dropAttempt(attemptID []byte) {
 	t.recordDeadAttempt(attemptID)
 }
 
-// condemnAttempt queues the deletion of every copy of a stripe. attempt may be nil.
-func (t *transaction) condemnAttempt(attempt *row.Attempt) {
+// queueAttemptDeletion queues the deletion of every copy of a stripe. attempt may be nil.
+func (t *transaction) queueAttemptDeletion(attempt *row.Attempt) {
 	if attempt == nil {
 		return
 	}

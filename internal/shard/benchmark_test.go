@@ -56,7 +56,7 @@ func BenchmarkCommit(b *testing.B) {
 	r.applyInBatches(entries)
 }
 
-// BenchmarkReclaim measures condemnation and acknowledgement per commit.
+// BenchmarkReclaim measures garbage collection and acknowledgement per commit.
 func BenchmarkReclaim(b *testing.B) {
 	r := newBenchmarkReplica(b)
 	r.applyInBatches(r.encodePuts(b.N))

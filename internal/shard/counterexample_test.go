@@ -92,7 +92,7 @@ func TestExtendReadReturnsPresentLocations(t *testing.T) {
 	r.requireVerdict(verdictKeep, moved)
 }
 
-func TestExtendReadRefusesCondemnedAndReclaimedVersions(t *testing.T) {
+func TestExtendReadRefusesDeadAndReclaimedVersions(t *testing.T) {
 	r := newReplica(t)
 	_, version := r.putObject("key")
 	r.putObject("key")
@@ -105,7 +105,7 @@ func TestExtendReadRefusesCondemnedAndReclaimedVersions(t *testing.T) {
 	r.requireRefusal(protocol.Code_READ_LEASE_EXPIRED, newExtendRead("key", version))
 }
 
-func TestExtendReadPostponesCondemnation(t *testing.T) {
+func TestExtendReadPostponesGarbageCollection(t *testing.T) {
 	r := newReplica(t)
 	stripe, version := r.putObject("key")
 	r.requireOutcome(kindCommitted, r.newDelete("key"))

@@ -11,8 +11,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// DeleteQueue summarizes the condemned fragments that a disk has not acknowledged.
-// A sequence number is the log index of the entry that condemned them.
+// DeleteQueue summarizes the dead fragments that a disk has not acknowledged.
+// A sequence number is the log index of the entry that queued them.
 type DeleteQueue struct {
 	FragmentCount uint64
 	// FirstSequence is the lowest unacknowledged sequence number.
@@ -115,7 +115,7 @@ func (t *transaction) applyFenceDisks(fence *protocol.FenceDisks) {
 	}
 }
 
-// ReadDeleteQueue returns the concatenated IDs of a disk's oldest condemned
+// ReadDeleteQueue returns the concatenated IDs of a disk's oldest dead
 // fragments above afterSequence, and the sequence number that acknowledges them
 // (afterSequence if there are none). It returns whole rows, so it exceeds limit
 // fragments only if the first row does; a row holds about 2,000 at most.

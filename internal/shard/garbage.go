@@ -77,8 +77,8 @@ func (t *transaction) takeRetiredVersion(versionNumber uint64) *row.Version {
 	return nil
 }
 
-// condemnGarbage condemns the garbage whose read lease has passed.
-func (t *transaction) condemnGarbage() {
+// collectGarbage queues the deletion of the garbage whose read lease has passed.
+func (t *transaction) collectGarbage() {
 	end := rowKey{}.addUint64(t.subtractFromShardTime(t.computeGarbageDelayMs()))
 	t.processQueue(queueGarbage, end, func(position, value []byte, _ *int) bool {
 		garbage := &row.Garbage{}
@@ -86,21 +86,21 @@ func (t *transaction) condemnGarbage() {
 		slot, id := binary.BigEndian.Uint64(position), binary.BigEndian.Uint64(position[8:])
 		switch stripe := garbage.Version.GetStripe(); {
 		case garbage.Version == nil:
-			t.condemnRetiredCopies(garbage.AttemptId, id)
+			t.queueRetiredCopyDeletion(garbage.AttemptId, id)
 		case garbage.Version.ContentId != 0:
 			t.queueRelease(garbage.Version.ContentId, nil)
 		case stripe == nil:
 		case slot < t.state.StaleGarbageMs || len(stripe.Replacements) > 0:
-			t.condemnAttempt(t.getAttempt(stripe.AttemptId))
+			t.queueAttemptDeletion(t.getAttempt(stripe.AttemptId))
 		default:
 			// Repair never touched the stripe, so its attempt row need not be read.
-			t.condemnAttempt(&row.Attempt{Stripe: stripe})
+			t.queueAttemptDeletion(&row.Attempt{Stripe: stripe})
 		}
 		return true
 	})
 }
 
-// queueRelease condemns one part or, if partID is nil, a whole content. Ticks do the work per stripe.
+// queueRelease schedules the deletion of one part or, if partID is nil, a whole content. Ticks do the work per stripe.
 func (t *transaction) queueRelease(contentID uint64, partID []byte) {
 	t.setBytes(t.makeKey(tableReleases).addUint64(t.index).addUint64(contentID).addBytes(partID), nil)
 }
@@ -116,7 +116,7 @@ func (t *transaction) processReleases() {
 				return false
 			}
 			*budget--
-			t.condemnAttempt(t.getAttempt(attemptID))
+			t.queueAttemptDeletion(t.getAttempt(attemptID))
 		}
 		t.state.ReleasePosition = nil
 		if len(partID) == 0 {

@@ -25,7 +25,7 @@ func (s *Shard) LookupCached(request *protocol.LookupRequest) (*protocol.LookupR
 	r := s.newCacheReader()
 	response, err := s.lookUpKey(&r, request, false)
 	if r.err != nil {
-		return nil, nil
+		return nil, nil //nolint:nilerr // The caller falls back to Lookup, which reports a real error.
 	}
 	return response, err
 }

@@ -65,7 +65,7 @@ func drawElement[Element any](m *model, label string, elements []Element) Elemen
 
 func (m *model) drawKey() string { return drawElement(m, "key", modelKeys) }
 
-// sendCommand delivers a command now, or only if redeliverCommand draws it.
+// sendCommand delivers a command now, or only if the "redeliver" action draws it.
 func (m *model) sendCommand(command *protocol.Command, stagedStripes ...*protocol.Stripe) {
 	m.sent, m.staged = append(m.sent, command), append(m.staged, listCopies(stagedStripes...)...)
 	if rapid.IntRange(0, 5).Draw(m.rapidT, "delay") < 5 {

@@ -60,7 +60,7 @@ func (t *transaction) renewPart(upload *row.Upload, partID []byte, part *row.Par
 	t.setRow(t.makeContentKey(upload.ContentId, sectionParts).addBytes(partID), part)
 }
 
-// closePart condemns a part and prevents the reuse of its ID. The caller saves upload.
+// closePart discards a part and prevents the reuse of its ID. The caller saves upload.
 func (t *transaction) closePart(upload *row.Upload, partID []byte, part *row.Part) {
 	upload.PartCount--
 	t.deleteRow(t.makeContentKey(upload.ContentId, sectionParts).addBytes(partID))
@@ -109,7 +109,7 @@ func (t *transaction) applyAttachAttempt(attach *protocol.AttachAttempt) *protoc
 	if err := t.fenceAttempt(stripe.AttemptId, stripe.DiskIds); err != nil {
 		return err
 	}
-	t.condemnAttempt(overlap)
+	t.queueAttemptDeletion(overlap)
 	endOffset := stripe.Offset + uint64(stripe.Size)
 	if overlap == nil {
 		part.AttachedBytes += uint64(stripe.Size)
@@ -183,7 +183,7 @@ func (t *transaction) checkCompletion(commit *protocol.Commit) (*completion, *pr
 	return result, nil
 }
 
-// completeUpload gives the named parts to version and condemns the others. Stripe rows do not move.
+// completeUpload gives the named parts to version and discards the others. Stripe rows do not move.
 func (t *transaction) completeUpload(completion *completion, version *row.Version) {
 	upload, contentID := completion.upload.Upload, completion.upload.ContentId
 	version.ContentId = contentID

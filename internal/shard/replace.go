@@ -78,8 +78,8 @@ func (t *transaction) updateEmbeddedStripe(attempt *row.Attempt) {
 	}
 }
 
-// condemnRetiredCopies queues the deletion of the copies that the entry at retiredIndex replaced.
-func (t *transaction) condemnRetiredCopies(attemptID []byte, retiredIndex uint64) {
+// queueRetiredCopyDeletion queues the deletion of the copies that the entry at retiredIndex replaced.
+func (t *transaction) queueRetiredCopyDeletion(attemptID []byte, retiredIndex uint64) {
 	attempt := t.getAttempt(attemptID)
 	if attempt == nil {
 		return

@@ -10,7 +10,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/shard/row"
 )
 
-// StripeRecord is a stripe of a version, of an upload, or of garbage that is not yet condemned.
+// StripeRecord is a stripe of a version, of an upload, or of garbage that is not yet queued for deletion.
 type StripeRecord struct {
 	// Stripe.Offset is relative to the stripe's part.
 	Stripe *protocol.Stripe

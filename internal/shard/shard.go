@@ -134,7 +134,7 @@ type transaction struct {
 	index   uint64
 	command *protocol.Command
 	result  *protocol.CommandResult
-	// deletes holds, per disk, the concatenated IDs of the fragments that the entry condemned.
+	// deletes holds, per disk, the concatenated IDs of the fragments that the entry queued for deletion.
 	deletes map[uint32][]byte
 }
 

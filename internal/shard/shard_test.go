@@ -318,7 +318,7 @@ func TestRecentIDsNeverDenyAnAddedID(t *testing.T) {
 	require.False(t, r.shard.recentWrites.mayHaveRow(r.newUUID()))
 }
 
-func TestCondemnationDeletesEveryRepairedCopy(t *testing.T) {
+func TestGarbageCollectionDeletesEveryRepairedCopy(t *testing.T) {
 	for _, isRepairedAsGarbage := range []bool{false, true} {
 		r := newReplica(t)
 		stripe, _ := r.putObject("key")

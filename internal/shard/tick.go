@@ -55,7 +55,7 @@ func (t *transaction) applyTick(tick *protocol.Tick) {
 	t.expireOutcomes()
 	t.expireTimers(queueStageTimers, tick.StageTimeoutMs)
 	t.expireTimers(queueMultipartTimers, tick.MultipartTimeoutMs)
-	t.condemnGarbage()
+	t.collectGarbage()
 	t.processReleases()
 	t.saveState()
 }

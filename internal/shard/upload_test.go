@@ -92,7 +92,7 @@ func TestLookupReturnsExactlyOverlappingStripes(t *testing.T) {
 	}
 }
 
-func TestLargeObjectIsPagedAndCondemnedOverSeveralTicks(t *testing.T) {
+func TestLargeObjectIsPagedAndCollectedOverSeveralTicks(t *testing.T) {
 	r := newReplica(t)
 	uploadID := r.createUpload("key", false)
 	part, stripes := r.uploadPart(uploadID, 1, 2*maxRowsPerQueue+1)
@@ -111,7 +111,7 @@ func TestLargeObjectIsPagedAndCondemnedOverSeveralTicks(t *testing.T) {
 	require.Equal(t, 3*len(stripes), len(r.requireNoLeak()))
 }
 
-func TestReplacedAndUnusedPartsAreCondemnedWithoutLease(t *testing.T) {
+func TestReplacedAndUnusedPartsAreCollectedWithoutLease(t *testing.T) {
 	r := newReplica(t)
 	uploadID := r.createUpload("key", true)
 	replaced, replacedStripes := r.uploadPart(uploadID, 1, 2)

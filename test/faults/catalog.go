@@ -92,7 +92,7 @@ func (f *fault) planPowerLoss(targets []*host) {
 			return err
 		}
 		time.Sleep(3 * syncDelay)
-		return f.stopServers(targets, func(target *host) error { return target.machine.cutPower(survivalProbability) })
+		return f.stopServers(targets, func(target *host) error { return target.machine.powerOff(survivalProbability) })
 	}
 }
 
@@ -284,7 +284,7 @@ func (f *fault) planDiskErrors(change func(*rules)) {
 			f.addUndo(func() error {
 				return target.runExclusively(func() error {
 					if isPowerCut {
-						return target.machine.cutPower(0)
+						return target.machine.powerOff(0)
 					}
 					return nil
 				}, target.stopServer, target.tryStart)

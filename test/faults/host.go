@@ -81,7 +81,7 @@ func (h *host) stopServer() error {
 	return nil
 }
 
-// tryStart starts the server. A fault may defeat that, so superviseServers repeats it and judges the failure.
+// tryStart starts the server. A fault may defeat that, so superviseServers repeats it and evaluates the failure.
 func (h *host) tryStart() error {
 	_ = h.machine.start()
 	return nil

@@ -24,8 +24,8 @@ type machine interface {
 	start() error
 	kill()
 	shutDown()
-	// cutPower drops each unsynced page with probability 1 - survivalProbability.
-	cutPower(survivalProbability float64) error
+	// powerOff drops each unsynced page with probability 1 - survivalProbability.
+	powerOff(survivalProbability float64) error
 	setPaused(isPaused bool)
 	// getExit returns why the server has stopped by itself, or nil.
 	getExit() error

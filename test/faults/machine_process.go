@@ -102,7 +102,7 @@ func (m *processMachine) shutDown() {
 	m.node.Process.Stop()
 }
 
-func (m *processMachine) cutPower(survivalProbability float64) error {
+func (m *processMachine) powerOff(survivalProbability float64) error {
 	const timeout = time.Minute
 	m.control.IsPowerCut, m.control.SurvivalProbability = true, survivalProbability
 	err := m.writeControl()

@@ -52,7 +52,7 @@ func (m *simulatedMachine) start() error                 { return m.node.Start()
 func (m *simulatedMachine) kill()                        { m.node.Kill() }
 func (m *simulatedMachine) shutDown()                    { _ = m.node.Shutdown() } // Injected faults make it fail.
 
-func (m *simulatedMachine) cutPower(survivalProbability float64) error {
+func (m *simulatedMachine) powerOff(survivalProbability float64) error {
 	m.node.PowerOffWith(func(memory *filesystem.Memory) *filesystem.Memory {
 		return memory.PartialCrashClone(rand.New(rand.NewPCG(rand.Uint64(), 0)), survivalProbability)
 	})

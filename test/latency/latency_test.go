@@ -42,10 +42,11 @@ func TestFailover(t *testing.T) {
 	for name, signal := range map[string]syscall.Signal{"kill": syscall.SIGKILL, "pause": syscall.SIGSTOP} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, nil)
-			victims := append(c.ListNodes("storage")[:parityCount], c.findControlLeader())
+			targets := c.ListNodes("storage")[:parityCount]
+			targets = append(targets, c.findControlLeader())
 			c.measure(func() {
 				time.Sleep(warmup + *duration/4)
-				for _, node := range victims {
+				for _, node := range targets {
 					node.Process.Signal(signal)
 				}
 			}, rateFlag)

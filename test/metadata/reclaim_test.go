@@ -14,7 +14,7 @@ const (
 	deletedMetric = "cpstore_metadata_deleted_fragments_total"
 	queuedMetric  = "cpstore_metadata_queued_deletes"
 	readLease     = 5 * time.Minute
-	// fragmentsPerRound is what one overwrite by putObjects condemns: 32 objects, coded 1+2.
+	// fragmentsPerRound is what one overwrite by putObjects supersedes: 32 objects, coded 1+2.
 	fragmentsPerRound = 32 * 3
 )
 

@@ -38,7 +38,7 @@ func powerOffNodes(nodes []*simcluster.Node) {
 func TestRecoveryFromLaggingSurvivor(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.putObjects()
-		f.putObject("condemned", stripedSize)
+		f.putObject("deleted", stripedSize)
 		f.putObject("replaced", 100)
 		survivingContent := f.contents["replaced"]
 		time.Sleep(5 * time.Second)
@@ -53,7 +53,7 @@ func TestRecoveryFromLaggingSurvivor(t *testing.T) {
 		f.contents["replaced"] = survivingContent
 		lost, err := f.store.Put(ctx, bucketName, "replaced", bytes.NewReader([]byte("lost")), client.PutOptions{})
 		require.NoError(t, err)
-		_, err = f.store.Delete(ctx, bucketName, "condemned", client.DeleteOptions{})
+		_, err = f.store.Delete(ctx, bucketName, "deleted", client.DeleteOptions{})
 		require.NoError(t, err)
 		require.NoError(t, f.store.CreateBucket(ctx, "lost-bucket", client.BucketOptions{}))
 		time.Sleep(8 * time.Minute)
@@ -75,13 +75,13 @@ func TestRecoveryFromLaggingSurvivor(t *testing.T) {
 		f.Network.Heal()
 		f.waitForNewStore(lostNodes[0], oldStoreID)
 
-		_, err = f.readObject(f.newContext(time.Minute), "condemned")
+		_, err = f.readObject(f.newContext(time.Minute), "deleted")
 		require.ErrorIs(t, err, client.ErrUnreadable)
-		delete(f.contents, "condemned")
+		delete(f.contents, "deleted")
 		f.requireContents()
 		result, err := admin.CheckCluster(ctx, f.router, admin.CheckOptions{})
 		require.NoError(t, err)
-		require.Equal(t, []string{bucketName + "/condemned"}, result.UnreadableObjects)
+		require.Equal(t, []string{bucketName + "/deleted"}, result.UnreadableObjects)
 		require.Greater(t, f.putObject("replaced", 100).Version, lost.Version, "a version must never repeat")
 		require.Nil(t, f.refreshView().BucketByName("lost-bucket"), "a cached map must drop the records that were lost")
 	})

@@ -23,14 +23,14 @@ func (w *Workload) recordLookup(k *key, variant string, operation history.Operat
 	case errors.Is(err, client.ErrNotFound) && operation.Kind != history.Wait:
 		operation.Result = history.Absent
 	case !errors.Is(err, client.ErrInvalidRange):
-		w.judgeReadError(k, time.UnixMilli(operation.CallUnixMs), false, err)
+		w.checkReadError(k, time.UnixMilli(operation.CallUnixMs), false, err)
 	}
 	w.recordCall(k, variant, operation, err)
 	return operation.Result
 }
 
-// judgeReadError reports a failure that no fault excuses. isLive means that the reader could always reach its shard.
-func (w *Workload) judgeReadError(k *key, start time.Time, isLive bool, err error) {
+// checkReadError reports a failure that no fault excuses. isLive means that the reader could always reach its shard.
+func (w *Workload) checkReadError(k *key, start time.Time, isLive bool, err error) {
 	switch {
 	case isAnyOf(err, payload.ErrWrongContent, client.ErrChecksumMismatch):
 		w.AddViolation(history.Integrity, "read of %s: %v", k.name, err)
@@ -72,7 +72,7 @@ func (w *Workload) readObject(ctx context.Context, target store, k *key, byteRan
 	defer body.Close()
 	if err = verifyBody(body, k.getContent(info.WriteID, info.Size), offset, end); err != nil {
 		w.countEvent("interrupted body")
-		w.judgeReadError(k, start, false, errors.Join(fmt.Errorf("version %d: %w", info.Version, err), ctx.Err()))
+		w.checkReadError(k, start, false, errors.Join(fmt.Errorf("version %d: %w", info.Version, err), ctx.Err()))
 	}
 	return true, err
 }
@@ -117,7 +117,7 @@ func (w *Workload) runSlowRead(random *rand.Rand, k *key) {
 		lastProbeTime = probeTime
 		offset, end := info.Size*index/pieceCount, info.Size*(index+1)/pieceCount
 		if err := verifyBody(io.NewSectionReader(reader, offset, end-offset), k.getContent(info.WriteID, info.Size), offset, end); err != nil {
-			w.judgeReadError(k, start, isLive && time.Since(lastProbeTime) < lease/3, errors.Join(fmt.Errorf("version %d: %w", info.Version, err), ctx.Err()))
+			w.checkReadError(k, start, isLive && time.Since(lastProbeTime) < lease/3, errors.Join(fmt.Errorf("version %d: %w", info.Version, err), ctx.Err()))
 			return
 		}
 	}
