@@ -82,7 +82,7 @@ func (c *Client) resolveTarget(ctx context.Context, bucket, key string) (target,
 	return target{bucket, key, bucketID}, err
 }
 
-// useBucket calls use with the bucket's ID, and again if the bucket was deleted and created anew.
+// useBucket calls use with the bucket's ID, and again if the bucket was deleted and created again.
 func (c *Client) useBucket(ctx context.Context, name string, use func(bucketID uint32) error) error {
 	var useErr error
 	for staleID := uint32(0); ; {

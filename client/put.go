@@ -55,7 +55,7 @@ func (c *Client) Put(ctx context.Context, bucket, key string, source io.Reader, 
 		if err == nil {
 			info, err = staged.Commit(ctx, CommitOptions{})
 		}
-		// An expired attempt can never commit, so the next one starts with no outcome in doubt.
+		// An expired attempt can never commit, so the next one starts with no unknown outcome.
 		if !errors.Is(err, ErrAttemptExpired) || !isSeekable || stageCount == maxStageCount {
 			return info, err
 		}
@@ -91,8 +91,8 @@ type StagedObject struct {
 	part *protocol.Part
 
 	isAbandoned atomic.Bool
-	// isInDoubt is set once a Commit has ended with ErrOutcomeUnknown.
-	isInDoubt atomic.Bool
+	// isOutcomeUnknown is set once a Commit has ended with ErrOutcomeUnknown.
+	isOutcomeUnknown atomic.Bool
 }
 
 // Stage is the first half of Put: it makes the source durable, but not visible.
@@ -161,7 +161,7 @@ func (s *StagedObject) stageUpload(ctx context.Context, reader *sourceReader, fi
 	return s.client.finishPart(ctx, s.target, s.uploadID, s.part, ErrUnavailable)
 }
 
-// convertExpiry turns each error that staging again would cure into ErrAttemptExpired.
+// convertExpiry turns each error that staging again would resolve into ErrAttemptExpired.
 func (s *StagedObject) convertExpiry(ctx context.Context, err error) error {
 	if s.target.bucketID != 0 && errors.Is(err, ErrBucketNotFound) {
 		if bucketID, resolveErr := s.client.resolveBucket(ctx, s.target.bucket, s.target.bucketID); resolveErr == nil && bucketID != s.target.bucketID {
@@ -203,8 +203,8 @@ func (s *StagedObject) Commit(ctx context.Context, options CommitOptions) (Objec
 	case err == nil:
 		return info, nil
 	case errors.Is(err, ErrOutcomeUnknown):
-		s.isInDoubt.Store(true)
-	case s.isInDoubt.Load():
+		s.isOutcomeUnknown.Store(true)
+	case s.isOutcomeUnknown.Load():
 		for _, refusal := range refusalsOutsideLog {
 			err = replaceSentinel(err, refusal, ErrOutcomeUnknown)
 		}

@@ -241,7 +241,7 @@ func TestEveryWriteResolvesToOneOutcomeAfterFailover(t *testing.T) {
 				f.requireAbsent(key)
 			}
 		}
-		require.Positive(t, unknownCount, "the failover left no write in doubt")
+		require.Positive(t, unknownCount, "the failover left no write with an unknown outcome")
 	})
 }
 

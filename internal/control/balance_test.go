@@ -259,11 +259,11 @@ func TestMoveIsAbandonedWhenTheNewServerDies(t *testing.T) {
 
 func TestDrainSurvivesDeathOfJoiningServer(t *testing.T) {
 	m := newRaftModel(t, newTestSettings(16), "", "", "")
-	dyingNodeID := m.register(newMetadataNode(4, "")).NodeId
+	failingNodeID := m.register(newMetadataNode(4, "")).NodeId
 	m.register(newMetadataNode(5, ""))
 	require.NoError(t, m.drainNode("metadata-01"))
 	m.runRounds(2)
-	m.silences[dyingNodeID] = 0
+	m.silences[failingNodeID] = 0
 	m.runUntilStable()
 	m.requireFullyReplicated()
 	require.Equal(t, stateRemoved, m.Node(1).State)

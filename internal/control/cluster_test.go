@@ -123,7 +123,7 @@ func TestFailoverMarksOnlyTheOldLeaderDown(t *testing.T) {
 	})
 }
 
-func TestWritesContinueWhileTheLeaderHearsNoStorageServer(t *testing.T) {
+func TestWritesContinueWhileTheLeaderReceivesNoStorageHeartbeats(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		c.Network.Partition([]string{c.GetLeader(protocol.ControlGroupID).Config.Name}, []string{"storage-1", "storage-2", "storage-3", "storage-4"})
 		time.Sleep(time.Minute)

@@ -99,7 +99,7 @@ func (s *testServer) restart(isWiped bool) {
 
 // requireOneGenesis checks that the servers hold no two different geneses, and
 // that only the stores which it lists have replicas. It returns their number.
-func requireOneGenesis(t *testing.T, servers []*testServer) (founderCount int) {
+func requireOneGenesis(t *testing.T, servers []*testServer) (genesisMemberCount int) {
 	synctest.Wait()
 	var known *protocol.ClusterMap
 	for _, server := range servers {
@@ -109,11 +109,11 @@ func requireOneGenesis(t *testing.T, servers []*testServer) (founderCount int) {
 		}
 		require.True(t, genesis == nil || genesis.EqualVT(known), "%s holds a second genesis", server.name)
 		if host := server.member.host; len(host.ListGroups()) > 0 {
-			founderCount++
+			genesisMemberCount++
 			require.Contains(t, fmt.Sprint(genesis.Nodes), fmt.Sprint(host.StoreID()), "%s has replicas", server.name)
 		}
 	}
-	return founderCount
+	return genesisMemberCount
 }
 
 func TestClusterFormsOnlyWithAllInitialServers(t *testing.T) {
@@ -171,8 +171,8 @@ func TestCrashesAndWipesDuringFormation(t *testing.T) {
 					servers[random.IntN(serverCount)].restart(hasWipe && random.IntN(2) == 0)
 				}
 				time.Sleep(20 * time.Second)
-				if founderCount := requireOneGenesis(t, servers); !hasWipe {
-					require.Equal(t, serverCount, founderCount, "crashes alone must not prevent the formation")
+				if genesisMemberCount := requireOneGenesis(t, servers); !hasWipe {
+					require.Equal(t, serverCount, genesisMemberCount, "crashes alone must not prevent the formation")
 				}
 			})
 		})

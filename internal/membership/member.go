@@ -122,8 +122,8 @@ func (m *Member) admitStore(ctx context.Context) error {
 	}
 	isEnrolled := m.record.Map != nil
 	clusterMap := m.record.Map
-	isFounder := !isEnrolled && m.findOwnNode(m.record.Genesis) != nil
-	if isFounder {
+	isGenesisMember := !isEnrolled && m.findOwnNode(m.record.Genesis) != nil
+	if isGenesisMember {
 		clusterMap = m.record.Genesis
 	} else if !isEnrolled {
 		var err error
@@ -146,7 +146,7 @@ func (m *Member) admitStore(ctx context.Context) error {
 	if isEnrolled {
 		return nil
 	}
-	if isFounder {
+	if isGenesisMember {
 		if err := m.bootstrapGroups(clusterMap); err != nil {
 			return err
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// coVoterGracePeriod is how long the check insists on every co-voter before it settles for a majority
+// coVoterGracePeriod is how long the check requires every co-voter before it accepts a majority
 // of all nodes. Co-voters witness each Raft message, other nodes only a count per heartbeat.
 const coVoterGracePeriod = 2 * time.Second
 

@@ -27,7 +27,7 @@ type electionState struct {
 	isPreferred bool
 }
 
-// resetElection gives a starting replica time to hear from a leader. One that
+// resetElection gives a starting replica time to receive from a leader. One that
 // voted for itself probably was the leader, and campaigns as soon as it can.
 func (g *group) resetElection() {
 	g.election = electionState{delayTicks: campaignRetryTicks}

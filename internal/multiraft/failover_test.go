@@ -162,7 +162,7 @@ func TestIsolatedLeaderCompletesPendingRequests(t *testing.T) {
 }
 
 // TestDeposedLeaderConfirmsNoRead deposes a leader that receives only read
-// confirmations, so that it still believes that it leads.
+// confirmations, so that it still acts as the leader.
 func TestDeposedLeaderConfirmsNoRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 3, 3, 1)

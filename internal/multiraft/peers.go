@@ -13,7 +13,7 @@ const neverTick = math.MinInt32
 // contact is what the batches of one peer have shown.
 type contact struct {
 	incarnation uint64
-	// The ticks of the last batch of any kind, with flagHearsReceiver, and with flagSharesGroup.
+	// The ticks of the last batch of any kind, with flagHasContact, and with flagSharesGroup.
 	heardTick, liveTick, sharedTick int64
 	refusesLeadership               bool
 }
@@ -49,7 +49,7 @@ func (t *peerTable) recordBatch(header batchHeader, tick int64) {
 		return // Only batches from the event loop prove that it runs.
 	}
 	c.incarnation, c.refusesLeadership = header.incarnation, header.flags&flagRefusesLeadership != 0
-	if header.flags&flagHearsReceiver != 0 {
+	if header.flags&flagHasContact != 0 {
 		c.liveTick = tick
 	}
 	if header.flags&flagSharesGroup != 0 {
@@ -205,7 +205,7 @@ func (l *eventLoop) sendQueuedBatches() {
 func (l *eventLoop) sendBatch(p *peer) {
 	var flags byte
 	if l.tickCount-p.contact.heardTick <= peerTimeoutTicks {
-		flags |= flagHearsReceiver
+		flags |= flagHasContact
 	}
 	if l.refusesLeadership() {
 		flags |= flagRefusesLeadership

@@ -26,8 +26,8 @@ const (
 
 // Flags of a kindMessages batch.
 const (
-	// flagHearsReceiver: the sender has recently received a batch from the receiver.
-	flagHearsReceiver = 1 << iota
+	// flagHasContact: the sender has recently received a batch from the receiver.
+	flagHasContact = 1 << iota
 	// flagRefusesLeadership: the sender's disk hangs, or it is about to stop.
 	flagRefusesLeadership
 	// flagSharesGroup: the sender needs heartbeats from the receiver.

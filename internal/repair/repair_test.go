@@ -95,7 +95,7 @@ func TestRepairWaitsForValidTargetAndSurvivesLeaderChange(t *testing.T) {
 	})
 }
 
-func TestMostEndangeredStripesAreRepairedFirst(t *testing.T) {
+func TestLeastRedundantStripesAreRepairedFirst(t *testing.T) {
 	configure := func(options *simcluster.Options) { options.Settings.ShardCount, options.StorageCount = 1, 10 }
 	runWithCluster(t, configure, func(t *testing.T, f *fixture) {
 		f.putObjects("more", 60)

@@ -12,8 +12,8 @@ import (
 )
 
 // A round counts the shard's stripes by redundancy, and then scans them once for
-// each number of spare fragments that needs repair, lowest first. So the most
-// endangered stripes come first without a queue that grows with the shard.
+// each number of spare fragments that needs repair, lowest first. So the least
+// redundant stripes come first without a queue that grows with the shard.
 
 // idleTimePerScan bounds the share of a processor that one shard's repeated rounds use.
 const idleTimePerScan = 100

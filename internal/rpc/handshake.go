@@ -30,7 +30,7 @@ const (
 	channelBindingLabel = "EXPORTER-cpstore-authentication"
 )
 
-// newRefusal returns an error that retrying the connection will not cure.
+// newRefusal returns an error that retrying the connection will not resolve.
 func newRefusal(format string, arguments ...any) error {
 	return protocol.Errorf(protocol.Code_UNAUTHENTICATED, format, arguments...)
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/async"
 )
 
-// Silence is counted in checks, not in elapsed time, so that a pause of this process is not blamed on the server.
+// Silence is counted in checks, not in elapsed time, so that a pause of this process is not attributed to the server.
 const (
 	pingInterval           = 100 * time.Millisecond
 	backgroundPingInterval = 2 * time.Second

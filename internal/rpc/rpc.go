@@ -43,7 +43,7 @@ func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
 	return dialer.DialContext(ctx, "tcp", address)
 }
 
-// Listen accepts connections whose infrequent keep-alive probes free those of vanished clients.
+// Listen accepts connections whose infrequent keep-alive probes free those of unreachable clients.
 func (TCP) Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{Control: disableLoopbackPacing, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 10 * time.Minute}}
 	return config.Listen(context.Background(), "tcp", address)

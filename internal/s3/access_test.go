@@ -54,27 +54,27 @@ func TestEnforcesGrants(t *testing.T) {
 		upload := f.createUpload("/runs/key")
 		reader := f.withGrants(admin.Grant{Bucket: bucket, CanRead: true})
 		writer := f.withGrants(admin.Grant{Bucket: bucket, CanWrite: true})
-		outsider := f.withGrants(admin.Grant{Bucket: "other", CanRead: true, CanWrite: true})
+		unauthorized := f.withGrants(admin.Grant{Bucket: "other", CanRead: true, CanWrite: true})
 
 		for _, line := range []string{"GET /runs/key", "HEAD /runs/key", "GET /runs/key?tagging", "GET /runs/key?acl", "GET /runs",
 			"GET /runs?list-type=2", "GET /runs?versions", "GET /runs?acl"} {
 			reader.send(line, nil).requireOK()
 			writer.send(line, nil).requireStatus(http.StatusForbidden)
-			outsider.send(line, nil).requireStatus(http.StatusForbidden)
+			unauthorized.send(line, nil).requireStatus(http.StatusForbidden)
 		}
 		for _, line := range []string{"PUT /runs/key", "DELETE /runs/key", "PUT /runs/key?tagging", "DELETE /runs/key?tagging", "PUT /runs/key?acl",
 			"POST /runs?delete", "POST /runs/key?uploads", "PUT " + upload + "&partNumber=1", "POST " + upload, "DELETE " + upload, "GET " + upload,
 			"GET /runs?uploads", "PUT /runs", "DELETE /runs"} {
 			reader.send(line, nil).requireError(http.StatusForbidden, "AccessDenied")
-			outsider.send(line, nil).requireError(http.StatusForbidden, "AccessDenied")
+			unauthorized.send(line, nil).requireError(http.StatusForbidden, "AccessDenied")
 		}
 		for _, line := range []string{"HEAD /runs", "GET /runs?location", "GET /runs?versioning", "GET /runs?tagging", "GET /runs?object-lock", "GET /runs/key?attributes"} {
-			outsider.send(line, nil).requireStatus(http.StatusForbidden)
+			unauthorized.send(line, nil).requireStatus(http.StatusForbidden)
 		}
-		require.Equal(f, []string{"other"}, outsider.send("GET /", nil).findElements("Name"))
+		require.Equal(f, []string{"other"}, unauthorized.send("GET /", nil).findElements("Name"))
 
-		for _, target := range []string{"/other/copy", outsider.createUpload("/other/copy") + "&partNumber=1"} {
-			outsider.send("PUT "+target, nil, "X-Amz-Copy-Source: /runs/key").requireError(http.StatusForbidden, "AccessDenied")
+		for _, target := range []string{"/other/copy", unauthorized.createUpload("/other/copy") + "&partNumber=1"} {
+			unauthorized.send("PUT "+target, nil, "X-Amz-Copy-Source: /runs/key").requireError(http.StatusForbidden, "AccessDenied")
 		}
 		f.requireAbsent("/other/copy")
 		f.requireContent("/runs/key", []byte("content"))

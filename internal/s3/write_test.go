@@ -155,7 +155,7 @@ func TestRetriedCopyIgnoresChangedSource(t *testing.T) {
 }
 
 // A client without an invocation ID, such as htslib, must see no error.
-func TestRidesOutLeaderFailure(t *testing.T) {
+func TestRequestsSurviveLeaderFailure(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		f.cluster.Network.SetDefaultDelay(time.Millisecond)
 		leader := f.getLeader("0")

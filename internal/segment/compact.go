@@ -9,7 +9,7 @@ import (
 )
 
 // Compaction bounds the files, extents and header pages that a few survivors keep,
-// and replaces punching where that is dearer. See journal/space-reclamation.md.
+// and replaces punching where that costs more. See journal/space-reclamation.md.
 const (
 	// A sealed segment is compacted when less than 1/compactionRatio of it is live,
 	compactionRatio = 16

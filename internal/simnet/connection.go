@@ -90,8 +90,8 @@ func newConnectionPair(dialer *Host, l *listener) (client, server *connection) {
 	return client, server
 }
 
-// canHearPeerLocked reports whether data, a close or a reset from the peer can arrive.
-func (c *connection) canHearPeerLocked() bool {
+// canReceiveLocked reports whether data, a close or a reset from the peer can arrive.
+func (c *connection) canReceiveLocked() bool {
 	n, l := c.host.network, c.incoming.link
 	return !n.isBlockedLocked(l) && !n.stalledHosts[l.from] && !n.stalledHosts[l.to]
 }
@@ -101,7 +101,7 @@ func (c *connection) checkLocked(operation string, deadline time.Time) error {
 	switch {
 	case c.incoming.isReaderClosed:
 		return newOpError(operation, c.remoteAddress, net.ErrClosed)
-	case c.isResetLocally || c.incoming.isReset && c.canHearPeerLocked():
+	case c.isResetLocally || c.incoming.isReset && c.canReceiveLocked():
 		return newOpError(operation, c.remoteAddress, syscall.ECONNRESET)
 	case !deadline.IsZero() && !time.Now().Before(deadline):
 		return newOpError(operation, c.remoteAddress, os.ErrDeadlineExceeded)
@@ -119,7 +119,7 @@ func (c *connection) Read(target []byte) (int, error) {
 		}
 		wakeTime := c.readDeadline
 		switch {
-		case !c.canHearPeerLocked():
+		case !c.canReceiveLocked():
 		case len(p.segments) == 0:
 			if p.isWriterClosed {
 				return 0, io.EOF
@@ -141,7 +141,7 @@ func (c *connection) Write(data []byte) (writeCount int, err error) {
 		if err := c.checkLocked("write", c.writeDeadline); err != nil {
 			return writeCount, err
 		}
-		if p.isReaderClosed && c.canHearPeerLocked() {
+		if p.isReaderClosed && c.canReceiveLocked() {
 			return writeCount, newOpError("write", c.remoteAddress, syscall.EPIPE)
 		}
 		byteCount := min(len(data)-writeCount, windowBytes-p.byteCount)

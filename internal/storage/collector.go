@@ -21,7 +21,7 @@ const (
 	minExchangeTimeout    = 2 * time.Second
 
 	// maxTrackedCount bounds the collector's memory. Each shard has an equal
-	// share, so that an unreachable one cannot crowd out the others.
+	// share, so that an unreachable one cannot starve the others.
 	maxTrackedCount = 1 << 20
 
 	// A full pass adds this many confirmed fragments to each round. The first is faster,
@@ -41,7 +41,7 @@ type candidate struct {
 	position segment.Position
 	// The fragment was written before seenAt. askAt is the time of the next question.
 	seenAt, askAt time.Time
-	// isUnconfirmed is false while a full pass has no reason to doubt the fragment.
+	// isUnconfirmed is false while a full pass has found no sign that the fragment is dead.
 	isUnconfirmed bool
 }
 

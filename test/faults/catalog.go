@@ -128,7 +128,7 @@ func (f *fault) planPartition(isOneWay bool) {
 	}
 }
 
-// planLeaderIsolation makes a metadata server's peers elect new leaders while it still believes that it leads:
+// planLeaderIsolation makes a metadata server's peers elect new leaders while it still acts as the leader:
 // what they send reaches it later and later, and then they stop hearing it. Half of the clients stay on its side.
 func (f *fault) planLeaderIsolation() {
 	const stepCount, stepDelay = 12, 100 * time.Millisecond

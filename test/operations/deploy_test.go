@@ -129,7 +129,7 @@ func TestRotateAccessKeys(t *testing.T) {
 	load.resume()
 	d.runSuccessfully("key", "revoke", firstAdmin.AccessKey)
 
-	// The genesis in the metadata servers' files still holds the first key; neither init nor an empty server revives it.
+	// The genesis in the metadata servers' files still holds the first key; neither init nor an empty server restores it.
 	d.runInit()
 	d.destroyNodes("metadata-1")
 	d.startNodes("metadata-1")

@@ -1,4 +1,4 @@
-// Package soak runs a cluster of real processes at the default timers, under load and with dying writers.
+// Package soak runs a cluster of real processes at the default timers, under load and with writers that are killed.
 // It checks when the space of aborted writes returns, and that memory and disk usage level off.
 package soak
 

@@ -13,7 +13,7 @@ import (
 // MeasureDiskBytes returns what du would report for the nodes of one role.
 func (c *Cluster) MeasureDiskBytes(role string) (total int64) {
 	for _, node := range c.ListNodes(role) {
-		// Files vanish while the servers run, so errors are expected.
+		// Files are removed while the servers run, so errors are expected.
 		_ = filepath.WalkDir(node.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
 			var status syscall.Stat_t
 			if syscall.Lstat(path, &status) == nil {

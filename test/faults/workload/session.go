@@ -88,7 +88,7 @@ func (s *session) pickStore(random *rand.Rand) store {
 
 const longTimeout = 10 * time.Second
 
-// newCallContext draws a timeout. Short ones leave writes in doubt, and keep the workers calling during an outage.
+// newCallContext draws a timeout. Short ones leave outcomes unknown, and keep the workers calling during an outage.
 func (s *session) newCallContext(random *rand.Rand) (context.Context, context.CancelFunc) {
 	timeout := 200 * time.Millisecond
 	switch draw := random.IntN(100); {

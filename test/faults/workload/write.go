@@ -82,7 +82,7 @@ func (r write) getVariant() string {
 	return string(r.Kind)
 }
 
-// runWrite tries a write, and then may repeat or resolve it. Retirement resolves what remains in doubt.
+// runWrite tries a write, and then may repeat or resolve it. Retirement resolves what remains unknown.
 func (w *Workload) runWrite(random *rand.Rand, request write) {
 	if draw := random.IntN(100); draw < 4 {
 		var racer sync.WaitGroup
