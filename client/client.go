@@ -53,6 +53,8 @@ type Client struct {
 	memory    memoryBudget
 	leases    leaseKeeper
 	isClosed  atomic.Bool
+
+	usesEarlyFetch bool
 }
 
 // Option adjusts a Client.
@@ -75,6 +77,7 @@ func New(config Config, options ...Option) (*Client, error) {
 	if c.wallClock == nil {
 		c.wallClock = time.Now
 	}
+	c.usesEarlyFetch = config.EarlyFetch
 	c.memory.setLimit(DefaultMemoryLimit)
 	for _, option := range options {
 		option(c)

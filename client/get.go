@@ -68,19 +68,27 @@ type Reader struct {
 	includeParts bool
 	stream       stream
 	closeOnce    sync.Once
+	// earlyFetch may be nil.
+	earlyFetch *earlyFetch
 }
 
-// Get opens the key's current version. It fetches no fragment before the first
-// read. ctx governs the Reader until it is closed.
+// Get opens the key's current version. Without Config.EarlyFetch, it fetches no fragment
+// before the first read. ctx governs the Reader until it is closed.
 func (c *Client) Get(ctx context.Context, bucket, key string, options GetOptions) (reader *Reader, err error) {
 	err = c.useKey(ctx, "get", bucket, key, func(t target) error {
-		reader, err = c.openReader(ctx, t, options)
+		var fetch *earlyFetch
+		if c.usesEarlyFetch && options.Range == nil {
+			fetch = c.startEarlyFetch(ctx, t)
+		}
+		if reader, err = c.openReader(ctx, t, options, fetch); err != nil || reader.isInline {
+			fetch.stop()
+		}
 		return err
 	})
 	return reader, err
 }
 
-func (c *Client) openReader(ctx context.Context, t target, options GetOptions) (*Reader, error) {
+func (c *Client) openReader(ctx context.Context, t target, options GetOptions, fetch *earlyFetch) (*Reader, error) {
 	// A whole read of a multipart object needs the parts for their checksums.
 	request := &protocol.LookupRequest{Length: MaxObjectBytes, IncludeParts: options.IncludeParts || options.Range == nil}
 	if options.Range != nil && options.Range.Suffix == 0 {
@@ -99,7 +107,7 @@ func (c *Client) openReader(ctx context.Context, t target, options GetOptions) (
 	}
 	r := &Reader{client: c, info: info, inlineData: response.InlineData, isInline: int64(len(response.InlineData)) == info.Size, includeParts: options.IncludeParts}
 	r.locations = locations{client: c, target: t, version: info.Version, size: info.Size}
-	r.stream.reader = r
+	r.stream.reader, r.earlyFetch = r, fetch
 	if options.Range == nil {
 		r.stream.restart(0, info.Size)
 	} else if err := r.SetRange(*options.Range); err != nil {
@@ -233,6 +241,7 @@ func copyPieces(destination []byte, pieces []*buffer.Buffer) {
 func (r *Reader) Close() error {
 	r.closeOnce.Do(func() {
 		r.cancel(ErrClosed)
+		r.earlyFetch.stop()
 		r.stream.discardBuffers()
 		if !r.isInline {
 			r.client.leases.removeReader(r)

@@ -168,6 +168,9 @@ func (s *stream) fetchNextExtent() ([]*buffer.Buffer, error) {
 	if err := s.startPrefetches(0); err != nil {
 		return nil, err
 	}
+	if pieces := r.earlyFetch.takePieces(read); pieces != nil {
+		return pieces, nil
+	}
 	return r.locations.executeRead(r.ctx, read)
 }
 

@@ -29,7 +29,12 @@ func (s *Server) handleLookup(call *rpc.Call, request *protocol.LookupRequest) {
 		call.Fail(err)
 		return
 	}
-	(&lookup{server: s, call: call, request: request, shard: state, startTime: time.Now()}).confirmLeadership()
+	l := &lookup{server: s, call: call, request: request, shard: state, startTime: time.Now()}
+	if request.IsHint && state.beginRead().checkResult(nil) == nil {
+		l.resumeIfConfirmed(nil)
+	} else {
+		l.confirmLeadership()
+	}
 }
 
 func (l *lookup) confirmLeadership() { l.server.host.ConfirmRead(l.shard.id, l.resumeIfConfirmed) }

@@ -1436,7 +1436,10 @@ type LookupRequest struct {
 	WaitMs       uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	AfterVersion uint64 `protobuf:"varint,6,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
 	// If set, the response holds the parts of a multipart object.
-	IncludeParts  bool `protobuf:"varint,7,opt,name=include_parts,json=includeParts,proto3" json:"include_parts,omitempty"`
+	IncludeParts bool `protobuf:"varint,7,opt,name=include_parts,json=includeParts,proto3" json:"include_parts,omitempty"`
+	// If set, the server replies without confirming that it still leads. The reply may
+	// be stale and grants no lease, so it only tells a client what to prefetch.
+	IsHint        bool `protobuf:"varint,8,opt,name=is_hint,json=isHint,proto3" json:"is_hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1516,6 +1519,13 @@ func (x *LookupRequest) GetAfterVersion() uint64 {
 func (x *LookupRequest) GetIncludeParts() bool {
 	if x != nil {
 		return x.IncludeParts
+	}
+	return false
+}
+
+func (x *LookupRequest) GetIsHint() bool {
+	if x != nil {
+		return x.IsHint
 	}
 	return false
 }
@@ -1707,7 +1717,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x10removed_disk_ids\x18\x02 \x03(\rR\x0eremovedDiskIds\"M\n" +
 	"\x12AcknowledgeDeletes\x12\x19\n" +
 	"\bdisk_ids\x18\x01 \x03(\rR\adiskIds\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xd1\x01\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xea\x01\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -1715,7 +1725,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12#\n" +
 	"\rafter_version\x18\x06 \x01(\x04R\fafterVersion\x12#\n" +
-	"\rinclude_parts\x18\a \x01(\bR\fincludeParts\"\xcf\x01\n" +
+	"\rinclude_parts\x18\a \x01(\bR\fincludeParts\x12\x17\n" +
+	"\ais_hint\x18\b \x01(\bR\x06isHint\"\xcf\x01\n" +
 	"\x0eLookupResponse\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12\x1f\n" +

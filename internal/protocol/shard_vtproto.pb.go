@@ -619,6 +619,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.WaitMs = m.WaitMs
 	r.AfterVersion = m.AfterVersion
 	r.IncludeParts = m.IncludeParts
+	r.IsHint = m.IsHint
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1639,6 +1640,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 		return false
 	}
 	if this.IncludeParts != that.IncludeParts {
+		return false
+	}
+	if this.IsHint != that.IsHint {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3169,6 +3173,16 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsHint {
+		i--
+		if m.IsHint {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IncludeParts {
 		i--
 		if m.IncludeParts {
@@ -3921,6 +3935,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterVersion))
 	}
 	if m.IncludeParts {
+		n += 2
+	}
+	if m.IsHint {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7524,6 +7541,26 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludeParts = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHint", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHint = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
