@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/bench"
+	"github.com/curlew-genomics/cpstore/internal/parallelism"
 )
 
 type benchCommand struct {
@@ -88,6 +89,11 @@ func (b *benchCommand) run(ctx context.Context) error {
 	if err := b.loadCredentials(&options); err != nil {
 		return err
 	}
+	if b.processCount > 1 {
+		// The processes divide the cores, as separate machines would.
+		runtime.GOMAXPROCS(max(1, runtime.GOMAXPROCS(0)/b.processCount))
+	}
+	go parallelism.Adjust(ctx, 0)
 	if options.GeneratorIndex > 0 {
 		_, err := bench.Run(ctx, options)
 		return err
@@ -105,13 +111,8 @@ func (b *benchCommand) run(ctx context.Context) error {
 	}
 	options.OnPhase = func(name string) { fmt.Fprintln(b.stderr, name) }
 	group, ctx := errgroup.WithContext(ctx)
-	if b.processCount > 1 {
-		// The processes divide the cores, as separate machines would.
-		threadCount := max(1, runtime.GOMAXPROCS(0)/b.processCount)
-		runtime.GOMAXPROCS(threadCount)
-		for index := 1; index < b.processCount; index++ {
-			group.Go(func() error { return b.runProcess(ctx, options.Bucket, index, threadCount) })
-		}
+	for index := 1; index < b.processCount; index++ {
+		group.Go(func() error { return b.runProcess(ctx, options.Bucket, index) })
 	}
 	var result *bench.Result
 	group.Go(func() (err error) {
@@ -138,13 +139,12 @@ func (b *benchCommand) loadCredentials(options *bench.Options) (err error) {
 }
 
 // runProcess repeats this command line as another generator.
-func (b *benchCommand) runProcess(ctx context.Context, bucket string, index, threadCount int) error {
+func (b *benchCommand) runProcess(ctx context.Context, bucket string, index int) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
 	}
 	process := exec.CommandContext(ctx, executable, slices.Concat(os.Args[1:], []string{"--bucket", bucket, "--generator-index", strconv.Itoa(index)})...)
-	process.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threadCount))
 	if output, err := process.CombinedOutput(); err != nil {
 		return fmt.Errorf("generator %d: %w: %s", index, err, output)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/inventory"
 	"github.com/curlew-genomics/cpstore/internal/node"
+	"github.com/curlew-genomics/cpstore/internal/parallelism"
 	"github.com/curlew-genomics/cpstore/internal/supervisor"
 )
 
@@ -40,6 +41,7 @@ func (a *application) newNodeCommand(name, short string) *cobra.Command {
 			if name != "node" && name != nodeConfig.Role {
 				return newUsageError("node %s has role %s, expected %s", nodeConfig.Name, nodeConfig.Role, name)
 			}
+			go parallelism.Adjust(command.Context(), len(nodeConfig.GetDiskPaths()))
 			return node.Run(command.Context(), nodeConfig, node.NewEnvironment(a.newLogger(logLevel)))
 		},
 	}

@@ -147,7 +147,7 @@ func (h *Host) makeDatabaseOptions() *pebble.Options {
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               8 * sizes.MemTableBytes,
 		MaxOpenFiles:                8192,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.NumCPU()/2, 1), 4) },
 		Logger:                      databaseLogger{h},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
