@@ -10,6 +10,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func (f *fixture) useEarlyFetch() {
@@ -24,7 +25,7 @@ func (f *fixture) useEarlyFetch() {
 func TestEarlyFetchSavesOneRoundTrip(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		const roundTrip = 2500 * time.Microsecond
-		data := generateData(smallSize)
+		data := testutil.GenerateBytes(smallSize)
 		f.putData("key", data)
 		hosts := []string{"client"}
 		for _, node := range f.ListNodes("") {
@@ -56,7 +57,7 @@ func TestEarlyFetchReadsEveryLayoutAndRange(t *testing.T) {
 		_, err := f.store.Get(f.ctx, bucket, "key", client.GetOptions{})
 		require.ErrorIs(t, err, client.ErrNotFound)
 		for _, size := range []int{2, smallSize, 256 << 10, 256<<10 + 1} {
-			data := generateData(size)
+			data := testutil.GenerateBytes(size)
 			f.putData("key", data)
 			f.requireContent("key", data)
 			reader := f.openObject("key", client.GetOptions{})
@@ -72,7 +73,7 @@ func TestEarlyFetchReadsEveryLayoutAndRange(t *testing.T) {
 func TestEarlyFetchIgnoresHintOfDeposedLeader(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.useEarlyFetch()
-		f.putData("key", generateData(smallSize))
+		f.putData("key", testutil.GenerateBytes(smallSize))
 		leader := f.getShardLeader("key")
 		// The hint arrives at once. The confirmed lookup waits for an election, and for the overwrite.
 		for _, node := range f.ListNodes(config.RoleMetadata) {
@@ -82,7 +83,7 @@ func TestEarlyFetchIgnoresHintOfDeposedLeader(t *testing.T) {
 				f.Network.SetDelay("client", node.Config.Name, 2*time.Second)
 			}
 		}
-		data, putError := generateData(smallSize), make(chan error)
+		data, putError := testutil.GenerateBytes(smallSize), make(chan error)
 		writer := f.newClient("writer")
 		go func() {
 			_, err := writer.Put(f.ctx, bucket, "key", bytes.NewReader(data), client.PutOptions{})
