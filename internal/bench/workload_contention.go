@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
 )
@@ -32,7 +33,10 @@ func runContention(g *generator) error {
 			}
 		})
 	}
+	// The readers stop on time: on a store whose read locks starve writers, the last swaps would never end.
+	scheduleStop := sync.OnceFunc(func() { time.AfterFunc(g.Warmup+g.Duration, func() { isFinished.Store(true) }) })
 	err := g.measure(g.Warmup, g.Duration, func(w *worker) bool {
+		scheduleStop()
 		w.swap(keys.pickKey(), size)
 		return true
 	})

@@ -27,7 +27,7 @@ type options struct {
 	cpstorePath, peerDirectory, dataDirectory, outputDirectory string
 	rowNames, storeNames                                       []string
 	roundCount, sweepRoundCount                                int
-	duration, warmup, sweepDuration                            time.Duration
+	duration, warmup, sweepDuration, setupTimeout              time.Duration
 	keyCount, largeKeyCount, sweepKeyCount, processCount       int
 	sweepFractions                                             []float64
 	basePort, gatewayCount, seaweedGatewayCount                int
@@ -89,6 +89,7 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&o.roundCount, "rounds", 3, "runs of each row on each store")
 	flags.DurationVar(&o.duration, "duration", 10*time.Second, "length of each measurement")
 	flags.DurationVar(&o.warmup, "warmup", 2*time.Second, "load before each measurement")
+	flags.DurationVar(&o.setupTimeout, "setup-timeout", 5*time.Minute, "limit on the rest of a run: writing the keys, finishing the operations and reading back")
 	flags.IntVar(&o.keyCount, "keys", 20_000, "keys of the peak rows, written before each run")
 	flags.IntVar(&o.largeKeyCount, "large-keys", 96, "most 64 MiB objects of the large row; SeaweedFS stores each three times")
 	flags.IntVar(&o.processCount, "processes", 16, "generator processes of the peak-processes row")

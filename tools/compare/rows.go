@@ -75,6 +75,9 @@ var rows = []row{
 	{"contention-64k", func(*options) string {
 		return "--workload contention --size 64KiB"
 	}, []measure{swapRate, cpuCost}},
+	{"contention-16", func(*options) string {
+		return "--workload contention --size 1KiB --concurrency 16"
+	}, []measure{swapRate, cpuCost}},
 	{"small-files", nil, []measure{measureDuration("put", "upload"), measureDuration("get", "download")}},
 	{"large-files", nil, []measure{measureDuration("put", "upload"), measureDuration("get", "download")}},
 	{sweepRowName, func(o *options) string {

@@ -21,12 +21,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/bench"
 )
 
-const (
-	// setupTimeout bounds the unmeasured part of a run: writing the keys and reading them back.
-	setupTimeout = 5 * time.Minute
-	// minFreeBytes ends a run before it fills the file system.
-	minFreeBytes = 2 << 30
-)
+// minFreeBytes ends a run before it fills the file system.
+const minFreeBytes = 2 << 30
 
 // record is one line of the results file.
 type record struct {
@@ -170,7 +166,7 @@ func (c *cluster) runBench(ctx context.Context, flags string) record {
 
 // guardResources cancels a run that takes too long, fills the file system or loses a server.
 func (c *cluster) guardResources(ctx context.Context, cancel context.CancelCauseFunc) {
-	timeout := setupTimeout + c.warmup + max(c.duration, c.sweepDuration)
+	timeout := c.setupTimeout + c.warmup + max(c.duration, c.sweepDuration)
 	expired := time.After(timeout)
 	for {
 		select {
