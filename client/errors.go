@@ -74,7 +74,6 @@ var sentinelsByCode = map[protocol.Code]error{
 	protocol.Code_BUCKET_NOT_EMPTY:    ErrBucketNotEmpty,
 	protocol.Code_PRECONDITION_FAILED: ErrPreconditionFailed,
 	protocol.Code_WRITE_ID_CONFLICT:   ErrWriteIDConflict,
-	protocol.Code_WRITE_ABORTED:       ErrWriteAborted,
 	protocol.Code_ATTEMPT_EXPIRED:     ErrAttemptExpired,
 	protocol.Code_UPLOAD_NOT_FOUND:    ErrUploadNotFound,
 	protocol.Code_INVALID_PART:        ErrInvalidPart,
@@ -82,7 +81,7 @@ var sentinelsByCode = map[protocol.Code]error{
 	protocol.Code_READ_LEASE_EXPIRED:  ErrReadLeaseExpired,
 }
 
-// refusalsOutsideLog may be given without a look at the recorded outcomes, so they do not settle an earlier try.
+// refusalsOutsideLog may be given without a look at the recorded outcomes, so they do not resolve an earlier try.
 var refusalsOutsideLog = []error{ErrUnavailable, ErrBucketNotFound, ErrUnauthenticated, ErrPermissionDenied, ErrInvalidArgument}
 
 // Error is the type of the errors that Client and Reader return, except io.EOF.

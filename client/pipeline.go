@@ -137,7 +137,7 @@ func (p *partPipeline) renewUntilDone(ctx context.Context) error {
 		settings := p.client.getSettings()
 		interval := min(settings.StageTimeout(), time.Duration(settings.MultipartTimeoutMs)*time.Millisecond) / renewalsPerTimeout
 		if async.Sleep(ctx, interval) != nil {
-			return nil
+			return nil //nolint:nilerr // The end of ctx is the normal way to stop the renewals.
 		}
 		operation := &protocol.Command_RenewUpload{RenewUpload: &protocol.RenewUpload{UploadId: p.uploadID, PartId: p.partID}}
 		_, err := p.client.proposeCommand(ctx, p.target, &protocol.Command{Operation: operation}, ErrUnavailable)

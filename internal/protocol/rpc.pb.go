@@ -192,7 +192,6 @@ const (
 	Code_BUCKET_NOT_EMPTY    Code = 26
 	Code_PRECONDITION_FAILED Code = 27
 	Code_WRITE_ID_CONFLICT   Code = 28
-	Code_WRITE_ABORTED       Code = 29
 	// The attempt is fenced; the bytes must be staged again under a new attempt ID.
 	Code_ATTEMPT_EXPIRED    Code = 30
 	Code_UPLOAD_NOT_FOUND   Code = 31
@@ -225,7 +224,6 @@ var (
 		26: "BUCKET_NOT_EMPTY",
 		27: "PRECONDITION_FAILED",
 		28: "WRITE_ID_CONFLICT",
-		29: "WRITE_ABORTED",
 		30: "ATTEMPT_EXPIRED",
 		31: "UPLOAD_NOT_FOUND",
 		32: "INVALID_PART",
@@ -253,7 +251,6 @@ var (
 		"BUCKET_NOT_EMPTY":    26,
 		"PRECONDITION_FAILED": 27,
 		"WRITE_ID_CONFLICT":   28,
-		"WRITE_ABORTED":       29,
 		"ATTEMPT_EXPIRED":     30,
 		"UPLOAD_NOT_FOUND":    31,
 		"INVALID_PART":        32,
@@ -526,7 +523,7 @@ const file_rpc_proto_rawDesc = "" +
 	"DRAIN_DISK\x10D\x12\x13\n" +
 	"\x0fUPDATE_SETTINGS\x10E\x12\x0e\n" +
 	"\n" +
-	"GET_STATUS\x10F*\xfc\x03\n" +
+	"GET_STATUS\x10F*\xef\x03\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -546,8 +543,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\rBUCKET_EXISTS\x10\x19\x12\x14\n" +
 	"\x10BUCKET_NOT_EMPTY\x10\x1a\x12\x17\n" +
 	"\x13PRECONDITION_FAILED\x10\x1b\x12\x15\n" +
-	"\x11WRITE_ID_CONFLICT\x10\x1c\x12\x11\n" +
-	"\rWRITE_ABORTED\x10\x1d\x12\x13\n" +
+	"\x11WRITE_ID_CONFLICT\x10\x1c\x12\x13\n" +
 	"\x0fATTEMPT_EXPIRED\x10\x1e\x12\x14\n" +
 	"\x10UPLOAD_NOT_FOUND\x10\x1f\x12\x10\n" +
 	"\fINVALID_PART\x10 \x12\x11\n" +
@@ -556,7 +552,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x0eALREADY_EXISTS\x10#\x12\v\n" +
 	"\aCORRUPT\x10(\x12\r\n" +
 	"\tDISK_FULL\x10)\x12\x10\n" +
-	"\fDISK_OFFLINE\x10*B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\fDISK_OFFLINE\x10*\"\x04\b\x1d\x10\x1dB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_rpc_proto_rawDescOnce sync.Once
