@@ -212,31 +212,31 @@ func signRequest(request *http.Request, credential rpc.Credential) {
 
 func TestS3ListenerRefusesBadCredentials(t *testing.T) {
 	runWithAndWithoutTLS(t, func(f *fixture) {
-		getStatus := f.newHTTPGetter(signRequest)
+		getHTTPStatus := f.newHTTPGetter(signRequest)
 		target := f.cluster.ListNodes(config.RoleGateway)[0].Config.Address + "/runs"
 		for _, credential := range append(listBadCredentials(f.user), f.getNodeCredential()) {
-			require.Equal(f, http.StatusForbidden, getStatus(target, credential))
+			require.Equal(f, http.StatusForbidden, getHTTPStatus(target, credential))
 		}
-		require.Equal(f, http.StatusOK, getStatus(target, f.user))
+		require.Equal(f, http.StatusOK, getHTTPStatus(target, f.user))
 		if f.tlsConfig != nil {
 			plain := *f
 			plain.tlsConfig = nil
 			require.Equal(f, http.StatusBadRequest, plain.newHTTPGetter(signRequest)(target, f.user))
 		}
 		f.revokeKey(f.user)
-		require.Equal(f, http.StatusForbidden, getStatus(target, f.user))
+		require.Equal(f, http.StatusForbidden, getHTTPStatus(target, f.user))
 	})
 }
 
 func TestHTTPListenersRefuseBadCredentials(t *testing.T) {
 	runWithAndWithoutTLS(t, func(f *fixture) {
-		getStatus := f.newHTTPGetter(func(request *http.Request, credential rpc.Credential) {
+		getHTTPStatus := f.newHTTPGetter(func(request *http.Request, credential rpc.Credential) {
 			request.SetBasicAuth(credential.KeyID, credential.Secret)
 		})
 		requireRefusal := func(expected int, credential rpc.Credential) {
 			for _, node := range f.cluster.ListNodes("") {
 				for _, path := range []string{"/", "/debug/pprof/", "/debug/pprof/heap", "/debug/pprof/profile", "/debug/pprof/trace"} {
-					require.Equal(f, expected, getStatus(node.Config.HTTPAddress+path, credential), "%s%s", node.Config.Name, path)
+					require.Equal(f, expected, getHTTPStatus(node.Config.HTTPAddress+path, credential), "%s%s", node.Config.Name, path)
 				}
 			}
 		}
@@ -246,9 +246,9 @@ func TestHTTPListenersRefuseBadCredentials(t *testing.T) {
 		requireRefusal(http.StatusForbidden, f.user)
 		for _, node := range f.cluster.ListNodes("") {
 			for _, path := range []string{"/", "/debug/pprof/"} {
-				require.Equal(f, http.StatusOK, getStatus(node.Config.HTTPAddress+path, f.administrator))
+				require.Equal(f, http.StatusOK, getHTTPStatus(node.Config.HTTPAddress+path, f.administrator))
 			}
-			require.Equal(f, http.StatusOK, getStatus(node.Config.HTTPAddress+"/metrics", rpc.Credential{}))
+			require.Equal(f, http.StatusOK, getHTTPStatus(node.Config.HTTPAddress+"/metrics", rpc.Credential{}))
 		}
 		f.revokeKey(f.administrator)
 		requireRefusal(http.StatusUnauthorized, f.administrator)

@@ -19,7 +19,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/curlew-genomics/cpstore/internal/admin"
 	"github.com/curlew-genomics/cpstore/internal/bench"
 	"github.com/curlew-genomics/cpstore/internal/devcluster"
 	"github.com/curlew-genomics/cpstore/test/testcluster"
@@ -126,14 +125,9 @@ func (c *cluster) getElectionCounts() map[string]int {
 	return counts
 }
 
-func (c *cluster) getStatus() (status admin.Status) {
-	require.NoError(c.t, json.Unmarshal([]byte(c.RunSuccessfully("status", "--json")), &status))
-	return status
-}
-
 // findControlLeader returns the metadata server that leads the control group, and like the others a third of the shards.
 func (c *cluster) findControlLeader() *devcluster.Node {
-	name := c.getStatus().ControlLeader
+	name := c.GetStatus().ControlLeader
 	return c.Nodes[slices.IndexFunc(c.Nodes, func(node *devcluster.Node) bool { return node.Name == name })]
 }
 

@@ -152,7 +152,7 @@ func TestBackground(t *testing.T) {
 		c.measure(func() {
 			c.ListNodes("storage")[0].Process.Kill()
 			time.Sleep(settlingDelay + *duration)
-			status := c.getStatus()
+			status := c.GetStatus()
 			fmt.Printf("  rebuilt %d fragments during the load, %d stripes remain\n", status.Repair.RepairedFragmentCount, status.DegradedStripeCount)
 			require.Positive(t, status.Repair.RepairedFragmentCount)
 		}, flags...)

@@ -138,7 +138,7 @@ func TestRollingRestartFailsNoOperation(t *testing.T) {
 	load := cluster.NewCommand("bench", "--workload", "peak", "--keys", "200", "--rate", "300", "--duration", "25s", "--json")
 	load.Stdout = &output
 	require.NoError(t, load.Start())
-	waitUntil(t, func(t *assert.CollectT) { assert.GreaterOrEqual(t, getStatus(t, cluster).ObjectCount, uint64(200)) })
+	waitUntil(t, func(t *assert.CollectT) { assert.GreaterOrEqual(t, cluster.GetStatus().ObjectCount, uint64(200)) })
 	for _, node := range cluster.Nodes {
 		node.Process.Stop()
 		require.Contains(t, node.Process.DescribeExit(), "exit status 0")

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/curlew-genomics/cpstore/internal/admin"
 	"github.com/curlew-genomics/cpstore/internal/devcluster"
 	"github.com/curlew-genomics/cpstore/test/testcluster"
 )
@@ -60,10 +59,6 @@ type objectLine struct {
 	Size    int64
 	WriteID string `json:"write_id"`
 	Outcome string
-}
-
-func getStatus(t require.TestingT, cluster *testcluster.Cluster) admin.Status {
-	return decodeLastLine[admin.Status](t, cluster.RunSuccessfully("status", "--json"))
 }
 
 func waitUntil(t *testing.T, check func(*assert.CollectT)) {

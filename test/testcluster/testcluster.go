@@ -3,6 +3,7 @@ package testcluster
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/admin"
 	"github.com/curlew-genomics/cpstore/internal/devcluster"
 	"github.com/curlew-genomics/cpstore/internal/inventory"
 )
@@ -123,6 +125,12 @@ func (c *Cluster) RunSuccessfully(arguments ...string) string {
 	output := c.Run(nil, arguments...)
 	require.Zero(c.t, output.ExitCode, "cpstore %q: %s%s", arguments, output.Stdout, output.Stderr)
 	return output.Stdout
+}
+
+// GetStatus returns the output of `cpstore status`.
+func (c *Cluster) GetStatus() (status admin.Status) {
+	require.NoError(c.t, json.Unmarshal([]byte(c.RunSuccessfully("status", "--json")), &status))
+	return status
 }
 
 // RunCommand runs command to its end and captures its output.

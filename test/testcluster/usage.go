@@ -1,12 +1,11 @@
 package testcluster
 
 import (
-	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"syscall"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -28,12 +27,11 @@ func (c *Cluster) MeasureDiskBytes(role string) (total int64) {
 // MeasureMaxResidentBytes returns the largest current RSS among the nodes of one role, which must all be running.
 func (c *Cluster) MeasureMaxResidentBytes(role string) (largest int64) {
 	for _, node := range c.ListNodes(role) {
-		statistics, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", node.PID))
+		process, err := procfs.NewProc(node.PID)
 		require.NoError(c.t, err)
-		var totalPageCount, residentPageCount int64
-		_, err = fmt.Sscan(string(statistics), &totalPageCount, &residentPageCount)
+		statistics, err := process.Stat()
 		require.NoError(c.t, err)
-		largest = max(largest, residentPageCount*int64(os.Getpagesize()))
+		largest = max(largest, int64(statistics.ResidentMemory()))
 	}
 	return largest
 }
