@@ -38,7 +38,7 @@ linters:
         engines:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil}/**"
+            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,parallelism}/**"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/shard
             - pkg: github.com/curlew-genomics/cpstore/internal/multiraft
@@ -48,7 +48,7 @@ linters:
         routing:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,shard,multiraft,segment,rpc,erasure}/**"
+            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,parallelism,shard,multiraft,segment,rpc,erasure}/**"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/routing
             - pkg: github.com/curlew-genomics/cpstore/internal/placement
@@ -56,7 +56,7 @@ linters:
         client:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap}/**"
+            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,parallelism,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap}/**"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/client
             - pkg: github.com/curlew-genomics/cpstore/internal/stripeio
@@ -64,7 +64,7 @@ linters:
         services:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config}/**"
+            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,parallelism,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config}/**"
             - "**/client/*.go"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/control
@@ -75,7 +75,7 @@ linters:
         roles:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin}/**"
+            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,parallelism,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin}/**"
             - "**/client/*.go"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/metadata
@@ -85,14 +85,14 @@ linters:
         assembly:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin,metadata,storage,s3,statuspage}/**"
+            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,parallelism,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin,metadata,storage,s3,statuspage}/**"
             - "**/client/*.go"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/node
         commands:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin,metadata,storage,s3,statuspage,node}/**"
+            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,parallelism,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin,metadata,storage,s3,statuspage,node}/**"
             - "**/client/*.go"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/cli
