@@ -1,7 +1,7 @@
 # S3 gateway
 
 Measurements are from a 32-core AMD EPYC VM that other builds and tests were loading (load average
-25 to 80), so they show direction and rough size only.
+25 to 150), so they show direction and rough size only.
 
 ## A thin front end on net/http
 
@@ -43,13 +43,13 @@ the SDKs' tracing and retry headers. The cost remains: run `make test-clients` b
 
 In a profile of `peak` at about 16,000 operations/s, the gateway process used 310 µs of CPU per
 operation. System calls were 28%, MD5 6.5%, copies 5%, parsing HTTP 4% and authentication 3%. No
-part of the S3 layer is large, so net/http stayed.
+part of the S3 layer is large, so each change gains little.
 
 | Change | Without | With | Command |
 |---|---|---|---|
 | Cached signing keys | 10.6–11.0 µs | 4.8–5.0 µs | `go test -bench Verify ./internal/s3/sigv4` |
 | MD5, CRC64NVME and SHA-256 of 8 MiB on separate goroutines | 18.3–19.3 ms | 13.6 ms, the time of MD5 alone | `go test -bench Pipeline ./internal/s3/digest` |
-| One write per 64 KiB response, CPU of both ends | 52–71 µs | 45–65 µs | `go test -bench SmallResponse -cpu 1 ./internal/s3` |
+| One write per 64 KiB response, CPU of both ends | 52–71 µs | 45–65 µs | a benchmark that was removed with `http.Server` |
 | The same with TLS | 111–149 µs | 116–133 µs | |
 
 One write per response gained less than expected. It won three of four alternating runs, with and
@@ -57,8 +57,40 @@ without TLS, by about a tenth. Without `-cpu 1`, one serial client saw no gain w
 higher latency with it (345 against 305 µs), probably because the receiver no longer decrypts
 while the sender encrypts. Under `peak` it cut the gateway's write calls per operation from 4.0–5.0 to
 2.5–3.1 (with TLS from 5.6–6.1 to 2.3–3.1), but CPU per operation was within the noise: 289–403 µs
-without and 301–363 µs with. It stays for the saved system calls, and deserves a run on an idle
-machine; `maxCoalescedBytes = 0` turns it off.
+without and 301–363 µs with. It stays for the saved system calls.
+
+### A connection loop instead of http.Server
+
+For every request, `http.Server` starts a goroutine and a read to detect a disconnect, cancels that
+read with two deadline changes, and clones the response header. None of that can be turned off.
+`internal/s3/http1` keeps net/http's parser and header writer and replaces the loop: it watches a
+connection only once a handler has run for 100 ms, and sends the header and the last piece of a body
+with one `writev`. The price is about 650 lines on an exposed port, so their framing rules have tests and a fuzz target.
+
+CPU per operation in µs, from each process's own counter; ranges over four alternating runs, three with TLS:
+
+| Cumulative change | Gateway | Generator | Gateway, TLS | Generator, TLS |
+|---|---|---|---|---|
+| `http.Server` and `http.Transport` | 220–241 | 143–152 | 282–307 | 185–199 |
+| The connection loop | 198–209 | 140–146 | | |
+| Reused HMAC state, and a generator that sends on the caller's goroutine | 177–205 | 94–109 | 266–286 | 150–159 |
+
+```sh
+GOMAXPROCS=2 scripts/bench-local.sh /dev/shm --workload peak --keys 2000 --warmup 1s --duration 5s --s3-endpoints 127.0.0.1:7403
+```
+
+The gateway's figure is the growth of `process_cpu_seconds_total` over that of `cpstore_gateway_requests_total`.
+The HMAC change alone takes verification from 4.3–4.7 to 3.2–3.3 µs, and from 13 allocations to 3. The generator's
+change applies to every store that `cpstore bench` measures. None of these was timed on an idle machine.
+
+What did not work, or was not built:
+
+- A comparison at a fixed 4,000 operations/s with 32 threads per process showed nothing: the same
+  build ranged from 355 to 692 µs on the loaded machine.
+- MD5 is 7% of the gateway, about 90 µs per 64 KiB put. Multi-buffer MD5 needs many puts at one
+  instant and a hand-over between goroutines for each, so it was not tried.
+- The rest of the S3 layer is flat: socket reads and writes about 17%, parsing 3.5%, authentication 3.6%
+  and writing headers 2%. Most of the remainder is the native client and the runtime.
 
 A first version admitted large uploads through a memory semaphore and answered `SlowDown` after a
 wait. It was removed: the client already shrinks its stripes when its budget is spent, and htslib
