@@ -38,7 +38,7 @@ Among 500 racers nearly every put loses, after writing k+m fragments. Commit ea9
 | Stage, then commit | 93, 89, 87 | 20,600, 20,000, 19,500 | 6.4, 6.4, 6.2 ms |
 | Check first | 78, 92, 48 | 29,500, 34,400, 18,800 | 8.4, 7.2, 13.4 ms |
 
-Losing became cheaper, so the losers retried faster and the load stayed. The swap rate depends on the winner's latency, to which the check adds a Raft round, as it would to every uncontended conditional put. It was removed. It may still pay where disk writes, not CPU, are the limit.
+Losing became cheaper, so the losers retried faster and the load stayed. The swap rate depends on the winner's latency, to which the check adds a Raft round, as it would to every uncontended conditional put. It was removed. It may still pay where disk writes, not CPU, are the limit. A cheaper check for larger objects came later: see [conditions-and-inlining.md](conditions-and-inlining.md).
 
 ## Syncing a download
 

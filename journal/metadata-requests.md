@@ -12,7 +12,7 @@ log, 100-byte inline objects, uniformly random keys, closed loop. Each is a sing
 The goal of 300,000 lookups with 80,000 commits a second is missed in both, and so is the 50 ms page at 10 million keys.
 With 500,000 keys, Pebble's `Get` was 33% of a server's CPU under lookups and 25% under commits, and memtable inserts
 another 15% under commits. Under `peak`, the memtable's skiplist search alone was 25%. A cache of version rows in the
-shard, shared by apply and lookups, is the next thing to try.
+shard, shared by apply and lookups, came next; [metadata-speed.md](metadata-speed.md) has it and the later figures.
 
 ## Lookups
 

@@ -25,7 +25,8 @@ damage. The layout is in [the format](../docs/formats/raft.md). The alternatives
 ## Bugs found by reading
 
 - A snapshot that takes longer than 1 GiB of log would be out of date on arrival, every time. A replica that is catching
-  up now holds four times as much. At the peak rate that is about three minutes; a longer transfer still repeats.
+  up now holds four times as much. At the peak rate that is about three minutes; a longer transfer still repeated, until
+  the fix in [metadata-speed.md](metadata-speed.md).
 - Truncation could pass an entry whose application Raft had not been told about yet.
 
 ## Known limit

@@ -47,7 +47,7 @@ The last two rows alternated. The outcome and attempt reads of a new write alway
 because the time goes into the memtable, which has none. An in-memory set of the IDs of the last four seconds proves
 their absence instead. It cannot serve a UUIDv8, whose retry may carry another issue time.
 
-Not tried: a cache of hot version rows, which would save the remaining read, and a smaller memtable.
+A cache of version rows and other memtable sizes came later: see [metadata-speed.md](metadata-speed.md).
 
 ## Do the tests notice a missing rule?
 
