@@ -41,7 +41,7 @@ compare: build .tools/peers
 	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --override-channels --channel conda-forge \
 		minio-server=2025.01.20.14.49.07 seaweedfs=4.18 s5cmd=2.3.0
 
-# Takes 21 minutes and 17 GB in TMPDIR. journal/tail-latency.md describes this target and the next.
+# Takes 21 minutes and 21 GB in TMPDIR. journal/tail-latency.md describes this target and the next.
 soak:
 	go test -count 1 -timeout 45m -v ./test/soak -soak.duration 20m
 

@@ -10,7 +10,7 @@ A put waits for the slowest of k+m servers and a get for the slowest of up to k,
 
 | Mechanism | Value | Reason |
 |---|---|---|
-| Hedge delay | 2 × mean + 4 × deviation of the recent latency, per size class; at least 10 ms (read) or 25 ms (write) | It rises with general load. The floors are half of the p99 limits. |
+| Hedge delay | 2 × mean + 4 × deviation of the recent latency, per size class; at least 3 ms (read) or 10 ms (write) | It rises with general load. `tail-latency.md` compares floors. |
 | Budget | One hedged request per 20 successful ones; a burst of 32 | It bounds amplification while the delay adapts. |
 | Outside the budget | The server is a suspect or down, or the request is older than 4 delays and 250 ms | A pause catches more requests than any budget covers. |
 | Writes only | A budgeted hedge needs half of the fragments to be durable | Otherwise the cause is more likely the client's own link. |
@@ -19,7 +19,7 @@ A put waits for the slowest of k+m servers and a get for the slowest of up to k,
 
 A hedged write sends the same fragment ID to a second disk, and the descriptor names the winner. The alternative, a new attempt, would resend all k+m fragments, because the checksums are seeded with the attempt ID. The loser's copy gets the verdict "accepted without this copy" and is collected.
 
-Only the floors and factors in the table were tried; no sweep over them was made.
+Only the factors in the table were tried. The figures below are from floors of 10 and 25 ms.
 
 ## What went wrong
 

@@ -14,6 +14,7 @@ slower as a fallback. Three idle hosts with 256 groups each used 0.05 cores toge
   is wrong on its own.
 - A batch counts as a sign of life only if its sender hears the receiver. That turns a one-way partition into a failover,
   after two timeouts instead of one.
+- A peer that refuses connections is down after 100 ms of silence (`tail-latency.md`).
 - A new incarnation in a batch reveals a restart that was shorter than the timeout.
 - A leader whose log write hangs for 1.5 s transfers its groups. A transfer needs no disk on the old leader. If every
   disk hangs, nobody accepts, and nothing changes.

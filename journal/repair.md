@@ -57,7 +57,7 @@ stripe; `fsck` agreed each time.
 | 8 | 16,000 of 64 KiB | 64 MiB/s | 8,278 fragments | 1.9 s (one run) |
 
 The low rate keeps the shared disk from being the limit, so the first two rows show that the work spreads over all
-survivors. Client latency during a repair was not measured.
+survivors. `tail-latency.md` has the client latency, and a later limit on small fragments.
 
 ## Bug: a leader with a slow clock could not repair
 

@@ -23,7 +23,7 @@ import (
 
 var (
 	duration = flag.Duration("soak.duration", 0, "how long the load lasts, at least 15m; 0 skips the test")
-	rate     = flag.Int("soak.rate", 1500, "operations per second; 1,500 need about 17 GB in TMPDIR")
+	rate     = flag.Int("soak.rate", 1500, "operations per second; 1,500 need about 21 GB in TMPDIR")
 )
 
 const (
