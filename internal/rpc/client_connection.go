@@ -36,7 +36,6 @@ type clientConnection struct {
 	// foregroundCount counts the calls without IsBackground.
 	foregroundCount int
 	monitor
-	coalescer
 }
 
 func newClientConnection(peer *peer, slot *atomic.Pointer[clientConnection]) *clientConnection {
@@ -83,9 +82,6 @@ func (c *clientConnection) dial() (io.Reader, error) {
 		c.peer.recordSuccess()
 	}
 	c.mu.Unlock()
-	if isBulk := c.slot != &c.peer.connections[0]; !isBulk {
-		socket.beforeReceive = c.coalesceRequests
-	}
 	c.sender.start(socket, stream)
 	return stream, nil
 }

@@ -48,7 +48,7 @@ type sender struct {
 	head, tail *frame
 	// isFlushing means that a goroutine owns the write side. It is also set until start.
 	isFlushing bool
-	// isCorked means that uncork will be called shortly.
+	// isCorked means that the read goroutine will call uncork shortly.
 	isCorked bool
 	isClosed bool
 
@@ -99,7 +99,7 @@ func (s *sender) send(f *frame, mode flushMode) {
 	}
 }
 
-// cork delays writes until uncork, or until more than maxInlineBytes are queued.
+// cork delays writes while the read goroutine handles the requests that it has buffered.
 func (s *sender) cork() {
 	s.mu.Lock()
 	s.isCorked = true
