@@ -38,7 +38,7 @@ func Start(name string, arguments []string, logDirectory string) (*Process, erro
 	command.Stdout, command.Stderr = logFile, logFile
 	// A process group of its own keeps the terminal's SIGINT from reaching the node twice.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	if err := command.Start(); err != nil {
+	if err := startWithTimerSlack(command); err != nil {
 		return nil, fmt.Errorf("start node %s: %w", name, err)
 	}
 	process := &Process{Name: name, command: command, logPath: logPath, exited: make(chan struct{})}
