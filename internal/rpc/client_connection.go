@@ -27,7 +27,7 @@ type clientConnection struct {
 	ctx        context.Context
 	cancelDial context.CancelFunc
 
-	mu            sync.Mutex
+	mutex         sync.Mutex
 	conn          net.Conn
 	isEstablished bool
 	isFailed      bool
@@ -46,9 +46,9 @@ func newClientConnection(peer *peer, slot *atomic.Pointer[clientConnection]) *cl
 }
 
 func (c *clientConnection) connect() {
-	c.mu.Lock()
+	c.mutex.Lock()
 	c.watchLocked(pingInterval)
-	c.mu.Unlock()
+	c.mutex.Unlock()
 	stream, err := c.dial()
 	if err != nil {
 		c.fail(err)
@@ -64,10 +64,10 @@ func (c *clientConnection) dial() (io.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.mu.Lock()
+	c.mutex.Lock()
 	c.conn = conn
 	isFailed := c.isFailed
-	c.mu.Unlock()
+	c.mutex.Unlock()
 	if isFailed {
 		return nil, errors.Join(net.ErrClosed, conn.Close())
 	}
@@ -76,12 +76,12 @@ func (c *clientConnection) dial() (io.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.mu.Lock()
+	c.mutex.Lock()
 	if !c.isFailed {
 		c.isEstablished = true
 		c.peer.recordSuccess()
 	}
-	c.mu.Unlock()
+	c.mutex.Unlock()
 	c.sender.start(socket, stream)
 	return stream, nil
 }
@@ -93,13 +93,13 @@ func (c *clientConnection) submit(f *frame, pending *Pending) (isOpen bool, err 
 		limit = maxQueuedOneWayBytes
 	}
 	mode := flushAsync
-	c.mu.Lock()
+	c.mutex.Lock()
 	if c.isFailed {
-		c.mu.Unlock()
+		c.mutex.Unlock()
 		return false, nil
 	}
 	if queuedBytes := c.sender.queuedBytes.Load(); queuedBytes >= limit {
-		c.mu.Unlock()
+		c.mutex.Unlock()
 		return true, protocol.Errorf(protocol.Code_OVERLOADED, "%d bytes of requests are waiting to be sent to %s", queuedBytes, c.peer.address)
 	}
 	interval := backgroundPingInterval
@@ -123,7 +123,7 @@ func (c *clientConnection) submit(f *frame, pending *Pending) (isOpen bool, err 
 	}
 	c.watchLocked(interval)
 	mustFlush := c.sender.enqueue(f)
-	c.mu.Unlock()
+	c.mutex.Unlock()
 	if mustFlush {
 		c.sender.flush(mode)
 	}
@@ -132,8 +132,8 @@ func (c *clientConnection) submit(f *frame, pending *Pending) (isOpen bool, err 
 
 // takeCall unregisters a call and returns it, or nil.
 func (c *clientConnection) takeCall(id uint64, isAnswered bool) *Pending {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	pending := c.calls[id]
 	delete(c.calls, id)
 	if pending != nil && !pending.isBackground {
@@ -179,9 +179,9 @@ func (c *clientConnection) readReplies(stream io.Reader) error {
 
 // fail closes the connection and ends its calls. Only the first cause counts.
 func (c *clientConnection) fail(cause error) {
-	c.mu.Lock()
+	c.mutex.Lock()
 	if c.isFailed {
-		c.mu.Unlock()
+		c.mutex.Unlock()
 		return
 	}
 	if !c.isEstablished || errors.Is(cause, errSilent) {
@@ -191,7 +191,7 @@ func (c *clientConnection) fail(cause error) {
 	conn, calls, isEstablished := c.conn, c.calls, c.isEstablished
 	c.isFailed, c.calls = true, nil
 	c.stopWatchingLocked()
-	c.mu.Unlock()
+	c.mutex.Unlock()
 
 	c.cancelDial()
 	c.sender.close()

@@ -74,7 +74,7 @@ func (p *prefix) validate() error {
 
 func (p *prefix) getBodyBytes() int { return p.messageBytes + p.payloadBytes }
 
-// frame is an outgoing frame. Once it is queued, sender.ioMu guards its contents.
+// frame is an outgoing frame. Once it is queued, sender.ioMutex guards its contents.
 type frame struct {
 	next *frame
 	// head holds the prefix, the message and a copied payload. It is nil once the frame is written or dropped.

@@ -25,7 +25,7 @@ type monitor struct {
 	// silentAt is receiveCount+1 as of the moment when the server became unresponsive, so any data ends that state.
 	silentAt atomic.Uint64
 
-	// Guarded by clientConnection.mu.
+	// Guarded by clientConnection.mutex.
 	timer *time.Timer
 	// interval is the duration that timer was set to, or 0 if it is stopped.
 	interval         time.Duration
@@ -57,8 +57,8 @@ func (c *clientConnection) stopWatchingLocked() {
 
 // probe makes an idle connection ping the server.
 func (c *clientConnection) probe() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.watchLocked(pingInterval)
 }
 
@@ -73,8 +73,8 @@ func (c *clientConnection) checkLiveness() {
 
 // countSilentChecks schedules the next check and returns the number of consecutive checks without data.
 func (c *clientConnection) countSilentChecks() (silentCheckCount int, isEstablished bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.interval == 0 {
 		return 0, false
 	}

@@ -32,7 +32,7 @@ type peer struct {
 	// isDown means that the last dial failed or the last connection timed out.
 	isDown atomic.Bool
 
-	mu             sync.Mutex
+	mutex          sync.Mutex
 	dialError      error
 	reconnectDelay time.Duration
 	nextDialTime   time.Time
@@ -81,9 +81,9 @@ func (p *peer) selectBulkSlot() int {
 	for index := 1; index <= maxBulkConnections; index++ {
 		callCount := busyCallCount - 1
 		if c := p.connections[index].Load(); c != nil {
-			c.mu.Lock()
+			c.mutex.Lock()
 			callCount = len(c.calls)
-			c.mu.Unlock()
+			c.mutex.Unlock()
 		}
 		if callCount < minCallCount {
 			bestIndex, minCallCount = index, callCount
@@ -97,10 +97,10 @@ func (p *peer) getConnection(slotIndex int) (*clientConnection, error) {
 	if c := slot.Load(); c != nil {
 		return c, nil
 	}
-	p.pool.closeMu.RLock()
-	defer p.pool.closeMu.RUnlock()
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	p.pool.closeMutex.RLock()
+	defer p.pool.closeMutex.RUnlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	switch c := slot.Load(); {
 	case c != nil:
 		return c, nil
@@ -116,15 +116,15 @@ func (p *peer) getConnection(slotIndex int) (*clientConnection, error) {
 }
 
 func (p *peer) recordSuccess() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.dialError, p.reconnectDelay, p.nextDialTime = nil, 0, time.Time{}
 	p.isDown.Store(false)
 }
 
 func (p *peer) recordFailure(err error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.reconnectDelay = min(max(2*p.reconnectDelay, minReconnectDelay), maxReconnectDelay)
 	p.dialError, p.nextDialTime = err, time.Now().Add(async.AddJitter(p.reconnectDelay, 50, 100))
 	p.isDown.Store(true)

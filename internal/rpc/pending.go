@@ -21,8 +21,8 @@ type Pending struct {
 	connection   *clientConnection
 	id           uint64
 
-	// mu is held while the call ends, so that Cancel waits for a concurrent use of response.
-	mu      sync.Mutex
+	// mutex is held while the call ends, so that Cancel waits for a concurrent use of response.
+	mutex   sync.Mutex
 	isDone  atomic.Bool
 	payload *buffer.Buffer
 	err     error
@@ -54,8 +54,8 @@ func (p *Pending) abort(cause error) {
 
 // end withdraws the request and records the error that getError returns. It returns false if the call had ended.
 func (p *Pending) end(getError func(mayHaveArrived bool) error) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	if p.IsDone() {
 		return false
 	}

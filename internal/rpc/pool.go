@@ -43,8 +43,8 @@ type Pool struct {
 	// peers maps an address to its *peer.
 	peers sync.Map
 
-	// closeMu orders the start of each connection with Close.
-	closeMu    sync.RWMutex
+	// closeMutex orders the start of each connection with Close.
+	closeMutex sync.RWMutex
 	isClosed   bool
 	goroutines sync.WaitGroup
 }
@@ -136,9 +136,9 @@ func (p *Pool) IsResponsive(address string) bool {
 
 // Close fails every open call and waits for the connections to end. Later calls fail with UNAVAILABLE.
 func (p *Pool) Close() {
-	p.closeMu.Lock()
+	p.closeMutex.Lock()
 	p.isClosed = true
-	p.closeMu.Unlock()
+	p.closeMutex.Unlock()
 	for _, value := range p.peers.Range {
 		for index := range value.(*peer).connections {
 			if c := value.(*peer).connections[index].Load(); c != nil {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A batch is one system call. Its size also bounds how long ioMu is held.
+	// A batch is one system call. Its size also bounds how long ioMutex is held.
 	maxBatchVectors     = 256
 	maxDirectBatchBytes = 1 << 20
 	maxStagedBatchBytes = 16 * recordBytes
@@ -35,7 +35,7 @@ const (
 
 // sender queues a connection's frames and writes them in batches. It has a goroutine only while it has frames.
 //
-// It touches a frame's memory only under ioMu and never waits for the peer with a lock held. On plain TCP it
+// It touches a frame's memory only under ioMutex and never waits for the peer with a lock held. On plain TCP it
 // writes from that memory without blocking; otherwise it encrypts or copies a batch and then writes the copy.
 type sender struct {
 	// onError must close the connection and call close.
@@ -44,7 +44,7 @@ type sender struct {
 	onDrain     func(costBytes int)
 	queuedBytes atomic.Int64
 
-	mu         sync.Mutex
+	mutex      sync.Mutex
 	head, tail *frame
 	// isFlushing means that a goroutine owns the write side. It is also set until start.
 	isFlushing bool
@@ -52,7 +52,7 @@ type sender struct {
 	isCorked bool
 	isClosed bool
 
-	ioMu sync.Mutex // Acquired before mu.
+	ioMutex sync.Mutex // Acquired before mutex.
 	// active lists the frames taken from the queue; the first may be partly written.
 	active *frame
 
@@ -75,8 +75,8 @@ func (s *sender) start(socket *socket, stream io.Writer) {
 // enqueue takes ownership of f. If it returns true, the caller must call flush, holding no lock.
 func (s *sender) enqueue(f *frame) (mustFlush bool) {
 	queuedBytes := s.queuedBytes.Add(int64(f.costBytes))
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.isClosed {
 		f.release()
 		s.drain(f.costBytes)
@@ -101,16 +101,16 @@ func (s *sender) send(f *frame, mode flushMode) {
 
 // cork delays writes while the read goroutine handles the requests that it has buffered.
 func (s *sender) cork() {
-	s.mu.Lock()
+	s.mutex.Lock()
 	s.isCorked = true
-	s.mu.Unlock()
+	s.mutex.Unlock()
 }
 
 func (s *sender) uncork() {
-	s.mu.Lock()
+	s.mutex.Lock()
 	mustFlush := !s.isFlushing && s.head != nil
 	s.isCorked, s.isFlushing = false, s.isFlushing || mustFlush
-	s.mu.Unlock()
+	s.mutex.Unlock()
 	if mustFlush {
 		s.flush(flushInline)
 	}
@@ -146,10 +146,10 @@ func (s *sender) writeUntilIdle(mode flushMode) {
 }
 
 func (s *sender) stopIfIdle() bool {
-	s.ioMu.Lock()
-	defer s.ioMu.Unlock()
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.ioMutex.Lock()
+	defer s.ioMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.isFlushing = s.unsent != nil || s.active != nil || s.head != nil
 	return !s.isFlushing
 }
@@ -194,7 +194,7 @@ func (s *sender) writeBatch(mayBlock bool) error {
 	return nil
 }
 
-// visitBatchLocked calls visit for the next pieces, up to maxBytes, and returns their size. It requires ioMu.
+// visitBatchLocked calls visit for the next pieces, up to maxBytes, and returns their size. It requires ioMutex.
 func (s *sender) visitBatchLocked(maxBytes int, visit func(piece []byte) (hasRoom bool)) (byteCount int) {
 	for f := s.active; f != nil; f = f.next {
 		for _, piece := range f.pieces {
@@ -213,15 +213,15 @@ func (s *sender) visitBatchLocked(maxBytes int, visit func(piece []byte) (hasRoo
 
 func (s *sender) refillLocked() {
 	if s.active == nil {
-		s.mu.Lock()
+		s.mutex.Lock()
 		s.active, s.head, s.tail = s.head, nil, nil
-		s.mu.Unlock()
+		s.mutex.Unlock()
 	}
 }
 
 func (s *sender) writeDirect() (isBlocked bool, err error) {
-	s.ioMu.Lock()
-	defer s.ioMu.Unlock()
+	s.ioMutex.Lock()
+	defer s.ioMutex.Unlock()
 	s.refillLocked()
 	byteCount := s.visitBatchLocked(maxDirectBatchBytes, func(piece []byte) bool {
 		s.socket.addVector(piece)
@@ -242,8 +242,8 @@ func (s *sender) writeDirect() (isBlocked bool, err error) {
 
 // stageBatch passes the next batch to stream in full-size TLS records.
 func (s *sender) stageBatch() (err error) {
-	s.ioMu.Lock()
-	defer s.ioMu.Unlock()
+	s.ioMutex.Lock()
+	defer s.ioMutex.Unlock()
 	s.refillLocked()
 	byteCount := s.visitBatchLocked(maxStagedBatchBytes, func([]byte) bool { return true })
 	defer s.advanceLocked(byteCount)
@@ -276,7 +276,7 @@ func (s *sender) stageBatch() (err error) {
 	return err
 }
 
-// advanceLocked consumes byteCount written bytes, and the dropped frames among them. It requires ioMu.
+// advanceLocked consumes byteCount written bytes, and the dropped frames among them. It requires ioMutex.
 func (s *sender) advanceLocked(byteCount int) {
 	costBytes := 0
 	for f := s.active; f != nil; f = s.active {
@@ -311,8 +311,8 @@ func (s *sender) withdraw(f *frame) (mayArrive bool) {
 	if f.isWritten.Load() {
 		return true
 	}
-	s.ioMu.Lock()
-	defer s.ioMu.Unlock()
+	s.ioMutex.Lock()
+	defer s.ioMutex.Unlock()
 	switch {
 	case f.head == nil:
 		return f.isWritten.Load()
@@ -326,12 +326,12 @@ func (s *sender) withdraw(f *frame) (mayArrive bool) {
 
 // close drops the queued frames, and all later ones.
 func (s *sender) close() {
-	s.ioMu.Lock()
-	defer s.ioMu.Unlock()
-	s.mu.Lock()
+	s.ioMutex.Lock()
+	defer s.ioMutex.Unlock()
+	s.mutex.Lock()
 	lists := [...]*frame{s.active, s.head}
 	s.active, s.head, s.tail, s.isClosed = nil, nil, nil, true
-	s.mu.Unlock()
+	s.mutex.Unlock()
 	costBytes := 0
 	for _, f := range lists {
 		for ; f != nil; f = f.next {

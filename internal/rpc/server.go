@@ -67,7 +67,7 @@ type Server struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	mu          sync.Mutex
+	mutex       sync.Mutex
 	listeners   []net.Listener
 	connections map[*serverConnection]struct{}
 	// admittedCounts counts authenticated connections by whether they belong to a node.
@@ -102,8 +102,8 @@ func (s *Server) registerMetrics(factory promauto.Factory) {
 		func() float64 { return float64(s.replyBytes.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cpstore_rpc_connections", Help: "Open inbound connections."},
 		func() float64 {
-			s.mu.Lock()
-			defer s.mu.Unlock()
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
 			return float64(len(s.connections))
 		})
 }
@@ -135,9 +135,9 @@ func (h *handshakeSlot) vacate(ctx context.Context) {
 
 // Serve accepts connections until Close, which also closes listener and makes Serve return nil.
 func (s *Server) Serve(listener net.Listener) error {
-	s.mu.Lock()
+	s.mutex.Lock()
 	s.listeners = append(s.listeners, listener)
-	s.mu.Unlock()
+	s.mutex.Unlock()
 	defer listener.Close()
 	slots := make([]handshakeSlot, maxHandshakes)
 	for slotIndex := 0; s.ctx.Err() == nil; {
@@ -162,8 +162,8 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 func (s *Server) startConnection(conn net.Conn, handshakeDone chan<- struct{}) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.ctx.Err() != nil {
 		_ = conn.Close()
 		return
@@ -190,8 +190,8 @@ func (s *Server) startConnection(conn net.Conn, handshakeDone chan<- struct{}) {
 }
 
 func (s *Server) admitConnection(c *serverConnection) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.admittedCounts[c.isNode()] >= s.options.MaxConnections {
 		return protocol.Errorf(protocol.Code_OVERLOADED, "the server has reached its limit of %d connections", s.options.MaxConnections)
 	}
@@ -202,8 +202,8 @@ func (s *Server) admitConnection(c *serverConnection) error {
 
 func (s *Server) removeConnection(c *serverConnection) {
 	c.close()
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	delete(s.connections, c)
 	if c.isAdmitted {
 		s.admittedCounts[c.isNode()]--
@@ -220,8 +220,8 @@ func (s *Server) CloseConnections(match func(keyID string) bool) {
 }
 
 func (s *Server) listConnections() map[*serverConnection]string {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	keyIDs := make(map[*serverConnection]string, len(s.connections))
 	for c := range s.connections {
 		keyIDs[c] = c.keyID
@@ -231,10 +231,10 @@ func (s *Server) listConnections() map[*serverConnection]string {
 
 // Close closes the listeners and connections and waits for running handlers. Later replies are discarded.
 func (s *Server) Close() {
-	s.mu.Lock()
+	s.mutex.Lock()
 	s.cancel()
 	listeners := s.listeners
-	s.mu.Unlock()
+	s.mutex.Unlock()
 	for _, listener := range listeners {
 		_ = listener.Close()
 	}

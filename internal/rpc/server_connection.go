@@ -38,7 +38,7 @@ type serverConnection struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	// Written during the handshake, under Server.mu.
+	// Written during the handshake, under Server.mutex.
 	keyID      string
 	isAdmitted bool
 
@@ -105,9 +105,9 @@ func (c *serverConnection) runHandshake() error {
 
 // getSecrets records the key first, so that a concurrent revocation either refuses or closes the connection.
 func (c *serverConnection) getSecrets(ctx context.Context, keyID string) ([]string, error) {
-	c.server.mu.Lock()
+	c.server.mutex.Lock()
 	c.keyID = keyID
-	c.server.mu.Unlock()
+	c.server.mutex.Unlock()
 	return c.server.options.GetSecrets(ctx, keyID)
 }
 

@@ -53,9 +53,9 @@ type socket struct {
 	writeErrno    syscall.Errno
 
 	// After the handshake, Write only appends to staged, so TLS never blocks and a batch of records takes one system call.
-	isStaging bool
-	stagedMu  sync.Mutex
-	staged    *buffer.Buffer
+	isStaging   bool
+	stagedMutex sync.Mutex
+	staged      *buffer.Buffer
 }
 
 func newSocket(conn net.Conn, receiveCount *atomic.Uint64) *socket {
@@ -218,8 +218,8 @@ func (s *socket) Write(data []byte) (int, error) {
 	if !s.isStaging {
 		return s.Conn.Write(data)
 	}
-	s.stagedMu.Lock()
-	defer s.stagedMu.Unlock()
+	s.stagedMutex.Lock()
+	defer s.stagedMutex.Unlock()
 	if len(s.staged.GetBytes()) > maxStagedBytes {
 		return 0, errors.New("peer does not read TLS control messages")
 	}
@@ -230,8 +230,8 @@ func (s *socket) Write(data []byte) (int, error) {
 
 // reserveStaged makes room for byteCount more staged bytes.
 func (s *socket) reserveStaged(byteCount int) {
-	s.stagedMu.Lock()
-	defer s.stagedMu.Unlock()
+	s.stagedMutex.Lock()
+	defer s.stagedMutex.Unlock()
 	s.reserveStagedLocked(byteCount)
 }
 
@@ -245,8 +245,8 @@ func (s *socket) reserveStagedLocked(byteCount int) {
 }
 
 func (s *socket) takeStaged() *buffer.Buffer {
-	s.stagedMu.Lock()
-	defer s.stagedMu.Unlock()
+	s.stagedMutex.Lock()
+	defer s.stagedMutex.Unlock()
 	staged := s.staged
 	s.staged = nil
 	return staged
