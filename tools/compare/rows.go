@@ -78,6 +78,9 @@ var rows = []row{
 	{"contention-16", func(*options) string {
 		return "--workload contention --size 1KiB --concurrency 16"
 	}, []measure{swapRate, cpuCost}},
+	{"contention-1", func(*options) string {
+		return "--workload contention --size 1KiB --concurrency 1 --reader-pause 100ms"
+	}, []measure{swapRate, cpuCost}},
 	{"small-files", nil, []measure{measureDuration("put", "upload"), measureDuration("get", "download")}},
 	{"large-files", nil, []measure{measureDuration("put", "upload"), measureDuration("get", "download")}},
 	{sweepRowName, func(o *options) string {
