@@ -58,7 +58,9 @@ memory. This gain was not measured separately.
 | 256 MiB memtable, no compression | 132,000 | 57,000 + 187,000 | 39,000 + 92,000 | 30 ms |
 
 The first run waited more for the VM's host, so the difference is an upper bound. The kept setting has the large memtable,
-compresses only the last level, and compacts L0 half as often.
+compresses only the last level, and compacts L0 half as often. In three runs it gave 61,000 to 77,000 commits/s with 153,000 to
+186,000 lookups/s on Zipf keys, which is no measurable gain, and 41,000 to 43,000 with 81,000 to 84,000 on uniform keys. The
+page's p99 was 20 to 21 ms. The target of 80,000 with 300,000 is missed.
 
 With Zipf keys a server spent 29% in apply, 20% in flushes and compactions, 11% in lookups that missed the row cache, and
 6% in the event loop. So the event loop is not the limit, and it was not sharded. The limit is Pebble. Each shard's
