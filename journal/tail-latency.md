@@ -21,6 +21,16 @@ The second is only a hint about timing: pre-votes still protect a leader that a 
 gives no refusal and keeps the 400 ms timeout. It was not shortened, because it is what prevents spurious elections:
 no run without a fault had one, also at a load average of 50 to 90 on 32 cores and at twice the capacity.
 
+The longest requests at commit 9a4ed5d, without a failed operation:
+
+| Path | Kill | Pause |
+|---|---|---|
+| Native, disk, 31,500 ops/s | 214, 213, 195 | 991, 606, 586 |
+| S3, tmpfs, 21,700 ops/s | 664, 754, 950 | 836, 758, 934 |
+
+The S3 kills are slower than above, for a reason that was not found. Several of these runs completed more than the
+offered rate, so they already had a backlog when the 1 s warmup ended.
+
 ## Hedge floors
 
 The hedge delay follows the recent latency, but has a floor. In the slow case one storage server runs for 10 ms of
@@ -116,3 +126,4 @@ That is `stage_timeout`, up to one collector round, and up to 45 s of deferred p
 | Largest storage RSS, MiB | 63 | 76 | 95 | 99 | 96 | 80 | 81 |
 
 The metadata disks keep growing by about 5 MiB a minute, since outcomes stay for `write_id_retention`, a day.
+A second run, at commit d55915a, freed everything within 5:56 too; its metadata RSS leveled off at 404 MiB.
