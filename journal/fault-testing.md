@@ -50,6 +50,26 @@ neither TCP nor the client ever sends such a copy. Only answered requests and on
 - **The final check is soon enough.** The empty-disk mutant makes Raft exchange rejections without a pause, and ten rounds took minutes. A
   cheap check for a version that goes back now ends the faults early. The mutants must still be caught by the full checker.
 
+## Review of the changes to the harness
+
+A reviewer who wrote neither the store nor the harness read every commit to it up to `bdd12a8`. The failing runs were not repeated.
+`test/history` changed only by a promise's name and a test's style, so the checker is as it was.
+
+| Change | Was the test wrong? | Is it as strict? |
+|---|---|---|
+| Close a failed simulated node (`f201892`) | Yes: a real process exits | Yes: the exit is still reported and evaluated |
+| Restart a server when its disk errors end (`53a3308`) | Yes: more than m servers were down, and the harness counted fewer | Yes: the restart moved; no limit or excuse changed |
+| Recognize the clock refusal through S3 | Yes: it is a documented refusal | Yes: a refused write must still have no effect. The fix precedes the first commit, so only its result was read |
+| One resolver per write with an unknown outcome (`e967379`) | Yes: the harness let the IDs expire | Yes: retention and worker count are unchanged, and an undecided write still fails the run |
+| Count orphans from the end of the load (`a307a9b`) | Yes: the count began after healing | Stricter: the extra time past the limit is gone |
+| At least ten rounds (`d5f7d0c`) | Yes: one outage left a run without coverage | Yes: the coverage check is unchanged, and rounds are only added |
+| Abort-fence mutant: other faults, a 10 s read (`85853b8`) | Yes: it missed the mutant | Stricter; the same violation is required |
+| Only impairments of the last 10 s excuse `ErrUnreadable` (`85853b8`) | No failure | Stricter |
+| Accept `ErrWriteIDExpired` when a settled write is resolved again (`85853b8`) | Only with the 48 s retention | **No:** it applied to every run. It is now limited to runs with a short retention |
+| Accept `ErrWriteIDExpired` through S3 (`85853b8`) | Yes: status 500 is its mapping, and native calls already accepted it | As strict as for native calls: the outcome is unknown and must be resolved |
+
+No check compares that error with the age of the ID, so a premature expiry shows only if it leaves a write undecided.
+
 ## Observations that break no promise
 
 - A shard leader whose clock is more than an hour behind refuses correct write IDs as being in the future. The error is `ErrInvalidArgument`,

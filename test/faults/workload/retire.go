@@ -27,6 +27,11 @@ func hasCompleteOutcome(operation history.Operation) bool {
 		operation.Result == history.PreconditionFailed && operation.HasPreviousVersion
 }
 
+// hasShortRetention reports whether a write ID may expire before its key retires.
+func (w *Workload) hasShortRetention() bool {
+	return w.options.Settings.WriteIDRetention.Duration <= time.Hour
+}
+
 // settleKey resolves each write ID that lacks a complete outcome, and again a sample of the others.
 func (w *Workload) settleKey(ctx context.Context, random *rand.Rand, target nativeStore, k *key) error {
 	k.mutex.Lock()
@@ -36,7 +41,8 @@ func (w *Workload) settleKey(ctx context.Context, random *rand.Rand, target nati
 		if isSettled && random.IntN(16) != 0 {
 			continue
 		}
-		if err := w.resolveWrite(ctx, target, k, writeID); err != nil && (!isSettled || !errors.Is(err, client.ErrWriteIDExpired)) {
+		err := w.resolveWrite(ctx, target, k, writeID)
+		if isExpected := isSettled && w.hasShortRetention() && errors.Is(err, client.ErrWriteIDExpired); err != nil && !isExpected {
 			return err
 		}
 	}
@@ -45,10 +51,10 @@ func (w *Workload) settleKey(ctx context.Context, random *rand.Rand, target nati
 
 // settleBeforeExpiry resolves a write in the background if its outcome could be forgotten before the key retires.
 func (w *Workload) settleBeforeExpiry(k *key, writeID client.WriteID) {
-	retention := w.options.Settings.WriteIDRetention.Duration
-	if retention > time.Hour {
+	if !w.hasShortRetention() {
 		return
 	}
+	retention := w.options.Settings.WriteIDRetention.Duration
 	k.group.userCount.Add(1)
 	w.goroutines.Go(func() {
 		defer k.group.userCount.Add(-1)
