@@ -66,3 +66,21 @@ Test: `TestOpenReturnsWhenDiskFillsUp`.
 - The refusal of a write ID from the future was not recognized through S3, whose XML escapes the apostrophe in the message.
 - With `write_id_retention` at 48 s, a periodic pass resolved the writes in doubt. With 96 workers a pass took 20 s and gave each group of keys
   750 ms, so some IDs expired unresolved and the runs failed as undecided. Each such write now has its own resolver; the retention is unchanged.
+
+## `fsck` was clean while an open upload was corrupt
+
+Found by the fault harness: in 4 of 14 seven-minute runs on real processes a disk never finished draining. `fsck` checked current
+versions only. Flipped bits accumulated unseen in the parts of abandoned multipart uploads, each time followed by a clean
+verifying `fsck`, which allowed the next disk fault. In the end a stripe had lost more than m fragments, could not be rebuilt, and
+kept its draining disk referenced until the upload was aborted. An operator who trusts `fsck` before pulling a disk would have done
+the same to a live upload. Shorter and slower runs had not accumulated enough damage.
+
+`fsck` now scans every stripe that a shard references, and inspects objects a second time only to name the unreadable ones.
+Test: `TestCheckCoversOpenUploads`. The harness is unchanged.
+
+## A late commit escaped the audit of a rolled-back disk
+
+This was the first guess for the failure above, and wrong, but a test confirmed it as a bug of its own. The audit that follows a disk's
+restart sees only accepted stripes. One that was staged before the rollback and committed after the audit stayed degraded until
+the continuous audit reached it, which takes weeks on a large cluster. The audit now runs again after 1.5 × `stage_timeout`.
+Test: `TestCommitAfterTheAuditOfARolledBackDiskIsRepaired`.

@@ -36,6 +36,19 @@ func (l *leader) runPromptAudits() {
 	}
 }
 
+// repeatAudit audits reopened disks again, once the stripes that were staged on them before are committed or aborted.
+func (l *leader) repeatAudit(diskIDs []uint32) {
+	if async.Sleep(l.ctx, l.topology.Load().view.Settings().StageTimeout()*3/2) != nil {
+		return
+	}
+	disks := diskSet{}
+	for _, diskID := range diskIDs {
+		disks[diskID] = true
+	}
+	l.addDisks(l.unauditedDisks, disks)
+	async.Notify(l.auditSignal)
+}
+
 // runContinuousAudit audits one shard after another, pausing for repair_delay between cycles.
 func (s *Service) runContinuousAudit() {
 	limiter := rate.NewLimiter(continuousAuditFragmentsPerSecond, maxPageFragments)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -14,6 +15,12 @@ const (
 	checkPageSize         = 4096
 	verifiedCheckPageSize = 512
 	maxListedObjects      = 100
+)
+
+// Bits of a cursor's first byte. The rest is the position in the scan.
+const (
+	flagScansObjects = 1 << iota
+	flagHasUnreadableStripe
 )
 
 func (s *Service) handleCheckShard(ctx context.Context, _ *rpc.Call, request *protocol.CheckShardRequest) (rpc.Message, error) {
@@ -37,51 +44,96 @@ func (s *Service) handleCheckShard(ctx context.Context, _ *rpc.Call, request *pr
 	ctx, cancel := context.WithCancel(ctx)
 	defer context.AfterFunc(s.ctx, cancel)()
 	defer cancel()
-	response, err := r.checkObjects(ctx, request)
+	response, err := r.checkPage(ctx, request)
 	if s.ctx.Err() != nil {
 		return nil, stoppingError
 	}
 	return response, err
 }
 
-// checkObjects checks one page of current versions. A fragment whose disk does not answer counts as missing.
-func (r replica) checkObjects(ctx context.Context, request *protocol.CheckShardRequest) (*protocol.CheckShardResponse, error) {
+// checkPage checks one page. A fragment whose disk does not answer counts as missing.
+func (r replica) checkPage(ctx context.Context, request *protocol.CheckShardRequest) (*protocol.CheckShardResponse, error) {
 	if err := r.confirmLeadership(ctx); err != nil {
 		return nil, err
 	}
-	pageSize := checkPageSize
+	page := checkedPage{replica: r, scope: checkScope{verifyData: request.VerifyData}, size: checkPageSize, response: &protocol.CheckShardResponse{}}
 	if request.VerifyData {
-		pageSize = verifiedCheckPageSize
+		page.size = verifiedCheckPageSize
 	}
-	objects, cursor, err := r.machine.ScanObjects(r.options.Host.DB(), request.Cursor, pageSize)
-	if err != nil {
+	if len(request.Cursor) > 0 {
+		page.flags, page.position = request.Cursor[0], request.Cursor[1:]
+	}
+	check := page.checkStripes
+	if page.flags&flagScansObjects != 0 {
+		check = page.checkObjects
+	}
+	if err := cmp.Or(check(ctx), r.confirmLeadership(ctx)); err != nil {
 		return nil, err
+	}
+	return page.response, nil
+}
+
+// checkedPage is one step of a check. The check scans every stripe, those of open
+// uploads and of leased versions too, and then the objects.
+type checkedPage struct {
+	replica
+	scope    checkScope
+	size     int
+	flags    byte
+	position []byte
+	response *protocol.CheckShardResponse
+}
+
+func isUnreadable(inspected inspection) bool {
+	return inspected.countSpareFragments(inspected.damaged|inspected.unanswered) < 0
+}
+
+func (p *checkedPage) checkStripes(ctx context.Context) error {
+	records, position, err := p.machine.ScanStripes(p.options.Host.DB(), p.position, p.size)
+	if err != nil {
+		return err
+	}
+	inspections, err := p.inspectStripes(ctx, listStripes(records), p.scope)
+	for _, inspected := range inspections {
+		if inspected.damaged|inspected.unanswered != 0 {
+			p.response.DegradedStripeCount++
+		}
+	}
+	if slices.ContainsFunc(inspections, isUnreadable) {
+		p.flags |= flagHasUnreadableStripe
+	}
+	if position == nil {
+		p.flags |= flagScansObjects
+	}
+	p.response.Cursor = append([]byte{p.flags}, position...)
+	return err
+}
+
+// checkObjects counts objects. It inspects their stripes again only if some stripe was unreadable, to name them.
+func (p *checkedPage) checkObjects(ctx context.Context) error {
+	objects, position, err := p.machine.ScanObjects(p.options.Host.DB(), p.position, p.size)
+	if p.response.ObjectCount = uint64(len(objects)); position != nil {
+		p.response.Cursor = append([]byte{p.flags}, position...)
+	}
+	if err != nil || p.flags&flagHasUnreadableStripe == 0 {
+		return err
 	}
 	var stripes []*protocol.Stripe
 	for _, object := range objects {
 		stripes = append(stripes, object.Stripes...)
 	}
-	inspections, err := r.inspectStripes(ctx, stripes, checkScope{verifyData: request.VerifyData})
-	if err := cmp.Or(err, r.confirmLeadership(ctx)); err != nil {
-		return nil, err
+	inspections, err := p.inspectStripes(ctx, stripes, p.scope)
+	if err != nil {
+		return err
 	}
-	response := &protocol.CheckShardResponse{ObjectCount: uint64(len(objects)), Cursor: cursor}
 	for _, object := range objects {
-		isUnreadable := false
-		for _, inspected := range inspections[:len(object.Stripes)] {
-			if missing := inspected.damaged | inspected.unanswered; missing != 0 {
-				response.DegradedStripeCount++
-				isUnreadable = isUnreadable || inspected.countSpareFragments(missing) < 0
+		if slices.ContainsFunc(inspections[:len(object.Stripes)], isUnreadable) {
+			if p.response.UnreadableObjectCount++; len(p.response.UnreadableObjects) < maxListedObjects {
+				bucketName := cmp.Or(p.options.Router.View().Bucket(object.BucketID).GetName(), fmt.Sprint("#", object.BucketID))
+				p.response.UnreadableObjects = append(p.response.UnreadableObjects, bucketName+"/"+object.Key)
 			}
 		}
 		inspections = inspections[len(object.Stripes):]
-		if !isUnreadable {
-			continue
-		}
-		if response.UnreadableObjectCount++; len(response.UnreadableObjects) < maxListedObjects {
-			bucketName := cmp.Or(r.options.Router.View().Bucket(object.BucketID).GetName(), fmt.Sprint("#", object.BucketID))
-			response.UnreadableObjects = append(response.UnreadableObjects, bucketName+"/"+object.Key)
-		}
 	}
-	return response, nil
+	return nil
 }

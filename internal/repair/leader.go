@@ -51,6 +51,9 @@ func (l *leader) handleChange(change topologyChange) {
 	for _, diskID := range change.reopenedDiskIDs {
 		l.unauditedDisks[diskID] = true
 	}
+	if len(change.reopenedDiskIDs) > 0 {
+		l.workers.Go(func() { l.repeatAudit(change.reopenedDiskIDs) })
+	}
 	if change.isRoundObsolete {
 		l.cancelRound()
 	}

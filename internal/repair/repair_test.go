@@ -251,7 +251,7 @@ func TestCheckIgnoresFragmentsReclaimedWhileItRuns(t *testing.T) {
 			f.Network.SetDelay(node.Config.Name, leaderName, 1500*time.Millisecond)
 		}
 		var check errgroup.Group
-		response := &protocol.CheckShardResponse{}
+		response, start := &protocol.CheckShardResponse{}, time.Now()
 		check.Go(func() error {
 			return f.router.CallGroup(t.Context(), 0, rpc.Request{Method: protocol.Method_CHECK_SHARD, Message: &protocol.CheckShardRequest{VerifyData: true}, Response: response})
 		})
@@ -261,7 +261,7 @@ func TestCheckIgnoresFragmentsReclaimedWhileItRuns(t *testing.T) {
 			require.NoError(t, err)
 		}
 		require.NoError(t, check.Wait())
-		require.EqualValues(t, len(f.objects), response.ObjectCount)
+		require.GreaterOrEqual(t, time.Since(start), 4*1500*time.Millisecond, "the check must have scanned the stripes before the deletes")
 		require.Zero(t, response.DegradedStripeCount)
 	})
 }
@@ -310,5 +310,44 @@ func TestRepairDoesNotQueueOnOneServer(t *testing.T) {
 		}
 		// A fair share is 1/13; random targets give the sibling about 1/5.
 		require.Less(t, siblingCount, totalCount/8)
+	})
+}
+
+func TestCommitAfterTheAuditOfARolledBackDiskIsRepaired(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		options.StorageCount, options.Settings.RepairDelay.Duration = 6, time.Hour
+	}
+	runWithCluster(t, configure, func(t *testing.T, f *fixture) {
+		oldDisk := f.getStorageNode(1).GetFileSystem().Clone()
+		f.objects["late"] = testutil.GenerateBytes(objectBytes)
+		staged, err := f.store.Stage(t.Context(), bucket, "late", bytes.NewReader(f.objects["late"]), client.PutOptions{})
+		require.NoError(t, err)
+		f.getStorageNode(1).ReplaceDisk(oldDisk)
+		require.NoError(t, f.getStorageNode(1).Start())
+		time.Sleep(2 * time.Minute)
+		_, err = staged.Commit(t.Context(), client.CommitOptions{})
+		require.NoError(t, err)
+		time.Sleep(10 * time.Minute)
+		require.EqualValues(t, 1, f.getRepairedCount())
+	})
+}
+
+// An operator takes the next disk out after a clean check, so the check must cover what is not visible yet.
+func TestCheckCoversOpenUploads(t *testing.T) {
+	runWithCluster(t, nil, func(t *testing.T, f *fixture) {
+		upload, err := f.store.CreateUpload(t.Context(), bucket, "upload", client.UploadOptions{})
+		require.NoError(t, err)
+		f.objects["upload"] = testutil.GenerateBytes(objectBytes)
+		staged, err := f.store.StagePart(t.Context(), bucket, "upload", upload.UploadID, 1, bytes.NewReader(f.objects["upload"]), client.PartOptions{})
+		require.NoError(t, err)
+		_, err = staged.Finish(t.Context(), client.CommitOptions{})
+		require.NoError(t, err)
+		f.flipBit("upload")
+		result := f.checkCluster(true)
+		require.EqualValues(t, objectCount, result.ObjectCount)
+		require.EqualValues(t, 1, result.DegradedStripeCount)
+		delete(f.objects, "upload")
+		f.waitUntilRepaired(5 * time.Minute)
+		require.Zero(t, f.checkCluster(true).DegradedStripeCount)
 	})
 }
