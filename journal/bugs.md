@@ -69,7 +69,7 @@ Test: `TestOpenReturnsWhenDiskFillsUp`.
 
 ## `fsck` was clean while an open upload was corrupt
 
-Found by the fault harness: in 4 of 14 seven-minute runs on real processes a disk never finished draining. `fsck` checked current
+Found by the fault harness: in 7 of 14 seven-minute runs on real processes a disk never finished draining. `fsck` checked current
 versions only. Flipped bits accumulated unseen in the parts of abandoned multipart uploads, each time followed by a clean
 verifying `fsck`, which allowed the next disk fault. In the end a stripe had lost more than m fragments, could not be rebuilt, and
 kept its draining disk referenced until the upload was aborted. An operator who trusts `fsck` before pulling a disk would have done
