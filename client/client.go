@@ -55,6 +55,8 @@ type Client struct {
 	isClosed  atomic.Bool
 
 	usesEarlyFetch bool
+	// recentKeys is nil unless Config.RelayHotKeys is set.
+	recentKeys *recentKeys
 }
 
 // Option adjusts a Client.
@@ -78,6 +80,9 @@ func New(config Config, options ...Option) (*Client, error) {
 		c.wallClock = time.Now
 	}
 	c.usesEarlyFetch = config.EarlyFetch
+	if config.RelayHotKeys {
+		c.recentKeys = new(recentKeys)
+	}
 	c.memory.setLimit(DefaultMemoryLimit)
 	for _, option := range options {
 		option(c)

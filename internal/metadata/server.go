@@ -66,6 +66,8 @@ type Server struct {
 	closeOnce sync.Once
 	closeErr  error
 
+	relay lookupRelay
+
 	// These are set before isServing, and before any handler is registered.
 	host    *multiraft.Host
 	shards  []*shardState
