@@ -55,8 +55,6 @@ type Client struct {
 	isClosed  atomic.Bool
 
 	usesEarlyFetch bool
-	// recentKeys is nil unless Config.RelayHotKeys is set.
-	recentKeys *recentKeys
 }
 
 // Option adjusts a Client.
@@ -80,9 +78,6 @@ func New(config Config, options ...Option) (*Client, error) {
 		c.wallClock = time.Now
 	}
 	c.usesEarlyFetch = config.EarlyFetch
-	if config.RelayHotKeys {
-		c.recentKeys = new(recentKeys)
-	}
 	c.memory.setLimit(DefaultMemoryLimit)
 	for _, option := range options {
 		option(c)

@@ -23,11 +23,6 @@ func (c *Client) lookUpKey(ctx context.Context, t target, request *protocol.Look
 	request.BucketId, request.Key = t.bucketID, t.key
 	response := &protocol.LookupResponse{}
 	// Thousands of waiters would otherwise each ping the leader several times a second.
-	if c.recentKeys != nil && request.WaitMs == 0 && !request.IsHint && c.recentKeys.recordLookup(t) {
-		if relayed, isAnswered, err := c.relayLookup(ctx, request); isAnswered {
-			return relayed, err
-		}
-	}
 	call := rpc.Request{Method: protocol.Method_LOOKUP, Message: request, Response: response, IsBackground: request.WaitMs > 0}
 	return response, c.callGroup(ctx, c.getShardID(t), call, ErrUnavailable)
 }

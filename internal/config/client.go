@@ -32,10 +32,6 @@ type Client struct {
 	// trips instead of three. It is off because it doubles the lookups. Turn it on where round trips take
 	// milliseconds and the metadata servers have CPU to spare. See journal/small-operations.md.
 	EarlyFetch bool `toml:"early_fetch,omitempty"`
-	// RelayHotKeys sends the lookups of a key that the client reads repeatedly through a random metadata server,
-	// which merges them, so that the key's leader is not the limit. It is off because it adds a round trip.
-	// Turn it on where thousands of clients read the same keys. See journal/fleet.md.
-	RelayHotKeys bool `toml:"relay_hot_keys,omitempty"`
 
 	// Timeout bounds each step of a call whose context has no deadline. Zero selects the default.
 	Timeout time.Duration `toml:"-"`

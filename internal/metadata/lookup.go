@@ -29,10 +29,6 @@ func (s *Server) handleLookup(call *rpc.Call, request *protocol.LookupRequest) {
 		call.Fail(err)
 		return
 	}
-	if request.IsRelayed {
-		s.relayLookup(call, request)
-		return
-	}
 	l := &lookup{server: s, call: call, request: request, shard: state, startTime: time.Now()}
 	if request.IsHint && state.beginRead().checkResult(nil) == nil {
 		l.resumeIfConfirmed(nil)

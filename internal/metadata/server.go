@@ -66,8 +66,6 @@ type Server struct {
 	closeOnce sync.Once
 	closeErr  error
 
-	relay lookupRelay
-
 	// These are set before isServing, and before any handler is registered.
 	host    *multiraft.Host
 	shards  []*shardState

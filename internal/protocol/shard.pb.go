@@ -1439,10 +1439,7 @@ type LookupRequest struct {
 	IncludeParts bool `protobuf:"varint,7,opt,name=include_parts,json=includeParts,proto3" json:"include_parts,omitempty"`
 	// If set, the server replies without confirming that it still leads. The reply may
 	// be stale and grants no lease, so it only tells a client what to prefetch.
-	IsHint bool `protobuf:"varint,8,opt,name=is_hint,json=isHint,proto3" json:"is_hint,omitempty"`
-	// Any metadata server answers, with the reply to a lookup that it sends to the leader afterwards.
-	// wait_ms, after_version and is_hint are ignored.
-	IsRelayed     bool `protobuf:"varint,9,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
+	IsHint        bool `protobuf:"varint,8,opt,name=is_hint,json=isHint,proto3" json:"is_hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1529,13 +1526,6 @@ func (x *LookupRequest) GetIncludeParts() bool {
 func (x *LookupRequest) GetIsHint() bool {
 	if x != nil {
 		return x.IsHint
-	}
-	return false
-}
-
-func (x *LookupRequest) GetIsRelayed() bool {
-	if x != nil {
-		return x.IsRelayed
 	}
 	return false
 }
@@ -1727,7 +1717,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x10removed_disk_ids\x18\x02 \x03(\rR\x0eremovedDiskIds\"M\n" +
 	"\x12AcknowledgeDeletes\x12\x19\n" +
 	"\bdisk_ids\x18\x01 \x03(\rR\adiskIds\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\x89\x02\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xea\x01\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -1736,9 +1726,7 @@ const file_shard_proto_rawDesc = "" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12#\n" +
 	"\rafter_version\x18\x06 \x01(\x04R\fafterVersion\x12#\n" +
 	"\rinclude_parts\x18\a \x01(\bR\fincludeParts\x12\x17\n" +
-	"\ais_hint\x18\b \x01(\bR\x06isHint\x12\x1d\n" +
-	"\n" +
-	"is_relayed\x18\t \x01(\bR\tisRelayed\"\xcf\x01\n" +
+	"\ais_hint\x18\b \x01(\bR\x06isHint\"\xcf\x01\n" +
 	"\x0eLookupResponse\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12\x1f\n" +

@@ -620,7 +620,6 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.AfterVersion = m.AfterVersion
 	r.IncludeParts = m.IncludeParts
 	r.IsHint = m.IsHint
-	r.IsRelayed = m.IsRelayed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1644,9 +1643,6 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 		return false
 	}
 	if this.IsHint != that.IsHint {
-		return false
-	}
-	if this.IsRelayed != that.IsRelayed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3177,16 +3173,6 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsRelayed {
-		i--
-		if m.IsRelayed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
-	}
 	if m.IsHint {
 		i--
 		if m.IsHint {
@@ -3952,9 +3938,6 @@ func (m *LookupRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsHint {
-		n += 2
-	}
-	if m.IsRelayed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7578,26 +7561,6 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsHint = bool(v != 0)
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRelayed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRelayed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
