@@ -45,12 +45,22 @@ The limit is packets on that machine, not cpstore's CPU. The `GOMAXPROCS` govern
 107,000 to 111,000, within what these machines vary. The earlier 180-machine cluster had reached 132,000 to 160,000 with a tunnel thread at
 100% too, on older code and other hosts; that difference was not explained.
 
-**Not fixed.** With thousands of clients, no two lookups share a packet, so batching cannot help. What should:
+With thousands of clients, no two lookups share a packet, so batching on a connection cannot help.
 
-- Lookups at followers, each confirming a batch with the leader. That divides a hot key's packets by the replica count, and adds no round trip.
-- Leader balancing by load instead of by count, so that the hot server leads nothing else.
-- Fewer Raft packets. A server with no hot key handled about 65,000 segments a second each way for about 7,000 requests, because it
-  shares groups with all 15 others. Placing replicas in fixed triples would batch far better.
+**Tried: a relay** (`98cfe78`, removed by the next commit that touches it). A client sent the lookups of a key that it had read within the last second
+to a random metadata server. That server kept one lookup per key in flight to the leader, and a call joined only one that was not yet sent, which keeps
+reads linearizable. It costs a round trip. On a third cluster (184 machines, 992 cores), alternating, closed loop at 24,000:
+
+| | ops/s | Put p99, ms | Get p99, ms |
+|---|---|---|---|
+| direct | 122,728; 149,755; 147,503 | 1,073; 508; 518 | 1,130; 377; 362 |
+| relayed | 127,609; 136,778; 142,890 | 745; 586; 467 | 795; 494; 408 |
+
+No gain. On these hosts the hot leader was the queue only in the first direct run (delete p99 840 ms). In the third pair no metadata tunnel was above 81%, and
+staging alone took 88 to 101 ms at the median: the network as a whole was the limit (6), and the relay's extra packets can only cost there. Which limit
+binds first depends on the hosts that a cluster gets. The relay may pay on a network with bandwidth to spare, but that is unmeasured, so it is not shipped.
+
+Not tried: lookups at followers, and balancing leaders by load instead of by count.
 
 ## 6. The network as a whole
 
