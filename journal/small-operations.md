@@ -82,7 +82,7 @@ A storage server's monitor thread woke 2,000 to 3,700 times a second and used up
 
 ## k for 64 KiB objects
 
-With m = 2 and 8 generator processes. Each pair is from one session, with one run of the alternative. k = 1 needed a patched build.
+With m = 2 and 8 generator processes. Each pair is from one VM, with one run of the alternative. k = 1 needed a patched build.
 
 | k | Fragment requests per get; put | Disk and network bytes per put | Operations/s, against k = 2 | CPU µs, against k = 2 |
 |---|---|---|---|---|
