@@ -12,6 +12,7 @@ linters:
     - copyloopvar
     - depguard
     - errorlint
+    - forbidigo
     - gocognit
     - gocritic
     - intrange
@@ -23,6 +24,10 @@ linters:
     - unparam
     - usestdlibvars
   settings:
+    forbidigo:
+      forbid:
+        - pattern: ^pebble\.FormatNewest$
+          msg: a dependency upgrade would change the disk format; name the version
     gocognit:
       min-complexity: 35
     nolintlint:
@@ -38,7 +43,7 @@ linters:
         engines:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,parallelism}/**"
+            - "**/internal/{protocol,async,invariants,checksum,buffer,filesystem,simnet,payload,testutil,parallelism}/**"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/shard
             - pkg: github.com/curlew-genomics/cpstore/internal/multiraft
@@ -48,7 +53,7 @@ linters:
         routing:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,parallelism,shard,multiraft,segment,rpc,erasure}/**"
+            - "**/internal/{protocol,async,invariants,checksum,buffer,filesystem,simnet,payload,testutil,parallelism,shard,multiraft,segment,rpc,erasure}/**"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/routing
             - pkg: github.com/curlew-genomics/cpstore/internal/placement
@@ -56,7 +61,7 @@ linters:
         client:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,parallelism,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap}/**"
+            - "**/internal/{protocol,async,invariants,checksum,buffer,filesystem,simnet,payload,testutil,parallelism,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap}/**"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/client
             - pkg: github.com/curlew-genomics/cpstore/internal/stripeio
@@ -64,7 +69,7 @@ linters:
         services:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,parallelism,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config}/**"
+            - "**/internal/{protocol,async,invariants,checksum,buffer,filesystem,simnet,payload,testutil,parallelism,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config}/**"
             - "**/client/*.go"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/control
@@ -75,7 +80,7 @@ linters:
         roles:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,parallelism,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin}/**"
+            - "**/internal/{protocol,async,invariants,checksum,buffer,filesystem,simnet,payload,testutil,parallelism,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin}/**"
             - "**/client/*.go"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/metadata
@@ -85,14 +90,14 @@ linters:
         assembly:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,parallelism,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin,metadata,storage,s3,statuspage}/**"
+            - "**/internal/{protocol,async,invariants,checksum,buffer,filesystem,simnet,payload,testutil,parallelism,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin,metadata,storage,s3,statuspage}/**"
             - "**/client/*.go"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/node
         commands:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,checksum,buffer,filesystem,simnet,payload,testutil,parallelism,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin,metadata,storage,s3,statuspage,node}/**"
+            - "**/internal/{protocol,async,invariants,checksum,buffer,filesystem,simnet,payload,testutil,parallelism,shard,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin,metadata,storage,s3,statuspage,node}/**"
             - "**/client/*.go"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/cli

@@ -136,8 +136,9 @@ func markCorruption(err error) error {
 func (h *Host) makeDatabaseOptions() *pebble.Options {
 	sizes := h.options.Sizes
 	options := &pebble.Options{
-		FS:                 h.options.FS,
-		FormatMajorVersion: pebble.FormatNewest,
+		FS: h.options.FS,
+		// Pinned: FormatNewest would let a dependency upgrade change the disk format.
+		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true, // The Raft log is replayed from the flushed applied indexes.
 		// Pebble charges memtables to the block cache.
 		CacheSize:                   sizes.BlockCacheBytes + 2*sizes.MemTableBytes,

@@ -41,9 +41,10 @@ func openDatabase(store *Store) (*database, error) {
 	}
 	d := &database{store: store}
 	options := &pebble.Options{
-		FS:                  guardedFS{store.options.FS, d},
-		Logger:              pebbleLogger{d},
-		FormatMajorVersion:  pebble.FormatNewest,
+		FS:     guardedFS{store.options.FS, d},
+		Logger: pebbleLogger{d},
+		// Pinned: FormatNewest would let a dependency upgrade change the disk format.
+		FormatMajorVersion:  pebble.FormatValueSeparation,
 		DisableWAL:          true,
 		CacheSize:           blockCacheBytes,
 		MemTableSize:        memTableBytes,

@@ -68,7 +68,7 @@ func (silentLogger) Infof(string, ...any) {}
 
 func openDatabase(t testingT, memTableBytes uint64) *pebble.DB {
 	options := &pebble.Options{
-		FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatNewest, DisableWAL: true,
+		FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatValueSeparation, DisableWAL: true,
 		MemTableSize: memTableBytes, CacheSize: 4 * int64(memTableBytes), Logger: silentLogger{pebble.DefaultLogger},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
