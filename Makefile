@@ -19,11 +19,11 @@ dist:
 	done
 
 test:
-	go test -timeout 45m ./...
+	go test -tags assertions -timeout 45m ./...
 
 # -cpu 1 avoids a ThreadSanitizer abort inside testing/synctest (golang/go#78156).
 test-race:
-	go test -race -short -cpu 1 -timeout 45m ./...
+	go test -tags assertions -race -short -cpu 1 -timeout 45m ./...
 
 # Installs real S3 clients, with micromamba into .tools/ and with apt-get, and runs them against a local cluster.
 test-clients:

@@ -1,0 +1,12 @@
+// Package invariants holds assertions that are too expensive for production. They run in builds with the tag
+// "assertions", which the tests and the simulation use.
+package invariants
+
+import "fmt"
+
+// Assert panics unless condition holds. Guard the call with Enabled, so that other builds compute no argument.
+func Assert(condition bool, format string, arguments ...any) {
+	if !condition {
+		panic("invariant violated: " + fmt.Sprintf(format, arguments...))
+	}
+}
