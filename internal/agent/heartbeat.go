@@ -25,7 +25,8 @@ type heartbeatSource struct {
 // On success, the router's view and the cached map include the registration. It may be called again with other stores.
 func (a *Agent) Register(ctx context.Context, node *protocol.Node, disks []*protocol.Disk) (*protocol.RegisterNodeResponse, error) {
 	router := a.options.Router
-	request := &protocol.RegisterNodeRequest{Node: node, Disks: disks, StartId: max(rand.Uint64(), 1)}
+	request := &protocol.RegisterNodeRequest{Node: node.CloneVT(), Disks: disks, StartId: max(rand.Uint64(), 1)}
+	request.Node.Revision = protocol.LatestRevision
 	if view := router.View(); view != nil {
 		request.PreviousStartId = view.NodeByName(node.Name).GetStartId()
 	}
@@ -115,7 +116,7 @@ func (a *Agent) getHeartbeat(context.Context, *rpc.Call, *protocol.Empty) (rpc.M
 }
 
 func (s *heartbeatSource) build() *protocol.HeartbeatRequest {
-	request := &protocol.HeartbeatRequest{NodeId: s.nodeID}
+	request := &protocol.HeartbeatRequest{NodeId: s.nodeID, Revision: protocol.LatestRevision}
 	if s.fill != nil {
 		s.fill(request)
 	}

@@ -25,7 +25,9 @@ func NewGenesis(settings *protocol.Settings, metadataNodes []*protocol.Node, adm
 	}
 	genesis.Groups = append(genesis.Groups, &protocol.Group{Id: protocol.ControlGroupID})
 
-	balancer := newBalancer(&draft{ClusterMap: genesis}, genesis.Nodes)
+	d := &draft{ClusterMap: genesis}
+	d.raiseRevision()
+	balancer := newBalancer(d, genesis.Nodes)
 	for _, group := range genesis.Groups {
 		for range settings.ReplicaCount {
 			if node := balancer.chooseNode(group, group.Replicas); node != nil {

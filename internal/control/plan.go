@@ -44,6 +44,9 @@ func (d *draft) plan(observed *observation) {
 	var candidates []*protocol.Node
 	for _, node := range d.Nodes {
 		updateNodeLiveness(node, observed.nodes[node.Id], lostTimeout)
+		if heartbeat := observed.nodes[node.Id].heartbeat; heartbeat != nil {
+			node.Revision = heartbeat.Revision
+		}
 		if node.Role == protocol.Role_ROLE_METADATA && node.State == stateActive && observed.nodes[node.Id].heartbeat != nil {
 			candidates = append(candidates, node)
 		}
@@ -55,6 +58,7 @@ func (d *draft) plan(observed *observation) {
 	}
 	newBalancer(d, candidates).balance(observed.groupReports)
 	d.finishDrains(observed.groupReports)
+	d.raiseRevision()
 }
 
 // isMostStorageSilent reports whether over half of the active storage servers, and more than m, have no fresh

@@ -72,6 +72,9 @@ func findStore(disks []*protocol.Disk, storeID uint64) *protocol.Disk {
 // checkRegistration compares a request with the map. node is nil for a new name.
 func (d *draft) checkRegistration(node *protocol.Node, request *protocol.RegisterNodeRequest) error {
 	listed := request.Node
+	if err := d.checkRevision(listed); err != nil {
+		return err
+	}
 	newDiskCount := 0
 	for _, listedDisk := range request.Disks {
 		disk := findStore(d.Disks, listedDisk.StoreId)
@@ -120,6 +123,7 @@ func (d *draft) updateNode(node *protocol.Node, request *protocol.RegisterNodeRe
 	}
 	node.Address, node.Machine, node.Rack = listed.Address, cmp.Or(listed.Machine, listed.Name), listed.Rack
 	node.StoreId, node.StartId, node.IsDown = listed.StoreId, request.StartId, false
+	node.Revision = listed.Revision
 	if node.State == stateLost {
 		node.State = stateActive
 	}

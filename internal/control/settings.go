@@ -25,6 +25,7 @@ func (d *draft) updateSettings(settings *protocol.Settings) error {
 		}
 	}
 	updated.Epoch = current.Epoch
+	updated.Revision = current.Revision
 	if updated.EqualVT(current) {
 		return nil
 	}

@@ -171,6 +171,7 @@ func (m *Member) findOwnNode(clusterMap *protocol.ClusterMap) *protocol.Node {
 func (m *Member) describeNode(storeID uint64) *protocol.Node {
 	node := m.options.Node.CloneVT()
 	node.Role, node.StoreId = protocol.Role_ROLE_METADATA, storeID
+	node.Revision = protocol.LatestRevision
 	return node
 }
 

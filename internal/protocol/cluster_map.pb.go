@@ -276,8 +276,10 @@ type Settings struct {
 	RepairBytesPerSecond uint64 `protobuf:"varint,14,opt,name=repair_bytes_per_second,json=repairBytesPerSecond,proto3" json:"repair_bytes_per_second,omitempty"`
 	// Per disk.
 	ScrubBytesPerSecond uint64 `protobuf:"varint,15,opt,name=scrub_bytes_per_second,json=scrubBytesPerSecond,proto3" json:"scrub_bytes_per_second,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The cluster's revision: see revision.go. Only the control group's planner raises it.
+	Revision      uint32 `protobuf:"varint,16,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -415,6 +417,13 @@ func (x *Settings) GetScrubBytesPerSecond() uint64 {
 	return 0
 }
 
+func (x *Settings) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -432,7 +441,9 @@ type Node struct {
 	// Metadata servers: random identity of the data directory's contents.
 	StoreId uint64 `protobuf:"fixed64,10,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	// RegisterNodeRequest.start_id of the latest registration.
-	StartId       uint64 `protobuf:"fixed64,11,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	StartId uint64 `protobuf:"fixed64,11,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	// LatestRevision of the node's binary.
+	Revision      uint32 `protobuf:"varint,12,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +551,13 @@ func (x *Node) GetStoreId() uint64 {
 func (x *Node) GetStartId() uint64 {
 	if x != nil {
 		return x.StartId
+	}
+	return 0
+}
+
+func (x *Node) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -1204,7 +1222,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\fpruned_epoch\x18\t \x01(\x04R\vprunedEpoch\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\n" +
-	" \x01(\x06R\tgenesisId\"\xa2\x05\n" +
+	" \x01(\x06R\tgenesisId\"\xbe\x05\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -1222,7 +1240,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x12inline_limit_bytes\x18\f \x01(\rR\x10inlineLimitBytes\x12,\n" +
 	"\x12min_fragment_bytes\x18\r \x01(\rR\x10minFragmentBytes\x125\n" +
 	"\x17repair_bytes_per_second\x18\x0e \x01(\x04R\x14repairBytesPerSecond\x123\n" +
-	"\x16scrub_bytes_per_second\x18\x0f \x01(\x04R\x13scrubBytesPerSecond\"\xa0\x02\n" +
+	"\x16scrub_bytes_per_second\x18\x0f \x01(\x04R\x13scrubBytesPerSecond\x12\x1a\n" +
+	"\brevision\x18\x10 \x01(\rR\brevision\"\xbc\x02\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -1235,7 +1254,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\ais_down\x18\t \x01(\bR\x06isDown\x12\x19\n" +
 	"\bstore_id\x18\n" +
 	" \x01(\x06R\astoreId\x12\x19\n" +
-	"\bstart_id\x18\v \x01(\x06R\astartId\"\xc1\x02\n" +
+	"\bstart_id\x18\v \x01(\x06R\astartId\x12\x1a\n" +
+	"\brevision\x18\f \x01(\rR\brevision\"\xc1\x02\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x17\n" +

@@ -269,9 +269,11 @@ type HeartbeatRequest struct {
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Disks  []*DiskReport          `protobuf:"bytes,2,rep,name=disks,proto3" json:"disks,omitempty"`
 	// For each group that the node leads.
-	Groups        []*GroupReport `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
-	SyncCount     *SyncCount     `protobuf:"bytes,4,opt,name=sync_count,json=syncCount,proto3" json:"sync_count,omitempty"`
-	Activity      *Activity      `protobuf:"bytes,5,opt,name=activity,proto3" json:"activity,omitempty"`
+	Groups    []*GroupReport `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	SyncCount *SyncCount     `protobuf:"bytes,4,opt,name=sync_count,json=syncCount,proto3" json:"sync_count,omitempty"`
+	Activity  *Activity      `protobuf:"bytes,5,opt,name=activity,proto3" json:"activity,omitempty"`
+	// Repeats Node.revision, which a control leader of revision 0 drops from a registration.
+	Revision      uint32 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *HeartbeatRequest) GetActivity() *Activity {
 		return x.Activity
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type HeartbeatResponse struct {
@@ -1491,14 +1500,15 @@ const file_control_proto_rawDesc = "" +
 	"\bstart_id\x18\x04 \x01(\x06R\astartId\"<\n" +
 	"\tSyncCount\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xe6\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x82\x02\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12)\n" +
 	"\x05disks\x18\x02 \x03(\v2\x13.cpstore.DiskReportR\x05disks\x12,\n" +
 	"\x06groups\x18\x03 \x03(\v2\x14.cpstore.GroupReportR\x06groups\x121\n" +
 	"\n" +
 	"sync_count\x18\x04 \x01(\v2\x12.cpstore.SyncCountR\tsyncCount\x12-\n" +
-	"\bactivity\x18\x05 \x01(\v2\x11.cpstore.ActivityR\bactivity\"H\n" +
+	"\bactivity\x18\x05 \x01(\v2\x11.cpstore.ActivityR\bactivity\x12\x1a\n" +
+	"\brevision\x18\x06 \x01(\rR\brevision\"H\n" +
 	"\x11HeartbeatResponse\x123\n" +
 	"\vsync_counts\x18\x01 \x03(\v2\x12.cpstore.SyncCountR\n" +
 	"syncCounts\"\xf6\x02\n" +

@@ -27,10 +27,10 @@ type Command struct {
 	// Set for the operations that clients may propose, and for the bucket operations.
 	BucketId uint32 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Key      string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// The leader overwrites these two before it proposes the command.
+	// The leader overwrites these three before it proposes the command.
 	LeaderUnixMs int64 `protobuf:"varint,3,opt,name=leader_unix_ms,json=leaderUnixMs,proto3" json:"leader_unix_ms,omitempty"`
 	IsWriteOnce  bool  `protobuf:"varint,4,opt,name=is_write_once,json=isWriteOnce,proto3" json:"is_write_once,omitempty"`
-	// 0 today. A release that changes what an entry does sets it, so that an older replica stops instead of diverging.
+	// Settings.revision in the leader's map. A replica of an older release stops instead of diverging.
 	Revision uint32 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//

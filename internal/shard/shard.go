@@ -14,7 +14,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/shard/row"
 )
 
-const formatVersion = 1
+// A shard's format version is one more than the highest revision among its applied entries. So a leader with
+// an old map cannot take the shard back to earlier rules, and an older release refuses the shard's snapshot.
+const latestFormatVersion = protocol.LatestRevision + 1
 
 // ChangedKey names a key that received a new version.
 type ChangedKey struct {
@@ -35,6 +37,8 @@ type Options struct {
 
 // Stats is the state of a shard at its last Publish. Its maps are read-only.
 type Stats struct {
+	// Revision is the highest among the applied entries.
+	Revision    uint32
 	ObjectCount uint64
 	ObjectBytes uint64
 	// LastTickIndex is the previous_index of the next tick.
@@ -91,8 +95,8 @@ func (s *Shard) Load(source pebble.Reader) error {
 	s.state, s.stats = &row.State{}, Stats{}
 	s.isQueueDrained, s.appliedIndex = [len(queueTables)]bool{}, 0
 	s.rows.Store(newRowCache(s.cachedRowCount))
-	if r.getRow(r.makeKey(tableState), s.state) && s.state.FormatVersion != formatVersion {
-		return fmt.Errorf("load shard %d: format version is %d, expected %d", s.id, s.state.FormatVersion, formatVersion)
+	if r.getRow(r.makeKey(tableState), s.state) && (s.state.FormatVersion < 1 || s.state.FormatVersion > latestFormatVersion) {
+		return fmt.Errorf("load shard %d: format version is %d, expected 1 to %d", s.id, s.state.FormatVersion, latestFormatVersion)
 	}
 	for len(s.state.Cursors) < len(queueTables) {
 		s.state.Cursors = append(s.state.Cursors, &row.Cursor{})
@@ -113,6 +117,7 @@ func (s *Shard) Publish() {
 		s.stats.DeleteQueues, s.hasDeleteQueuesChanged = maps.Clone(s.deleteQueues), false
 	}
 	stats := s.stats
+	stats.Revision = s.getRevision()
 	stats.LastTickIndex, stats.ShardTimeMs = s.state.TickIndex, s.state.ShardTimeMs
 	stats.HorizonUnixMs, stats.HasMoreWork = s.state.HorizonUnixMs, s.state.HasMoreWork
 	s.published.Store(&stats)
@@ -144,10 +149,6 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 	t := transaction{Shard: s, batch: batch, index: index, command: &protocol.Command{}, result: &protocol.CommandResult{}}
 	t.reader = reader{keyspace: s.keyPrefix, source: batch, cache: s.rows.Load(), isTransaction: true}
 	s.appliedIndex = index
-	if s.state.FormatVersion == 0 {
-		s.state.FormatVersion = formatVersion
-		t.saveState()
-	}
 	if err := t.command.UnmarshalVT(data); err != nil {
 		t.result.Error = newInvalidError("decode command: %v", err)
 	} else if err := checkRevision(t.command); err != nil {
@@ -155,6 +156,7 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 	} else if err := ValidateCommand(t.command); err != nil {
 		t.result.Error = newInvalidError("%v", err)
 	} else {
+		t.raiseRevision()
 		t.command.LeaderUnixMs = min(max(t.command.LeaderUnixMs, 0), maxUnixMs)
 		t.result.Error = t.dispatchCommand()
 		t.flushDeletes()
@@ -164,6 +166,16 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 	}
 	return t.result, nil
 }
+
+func (t *transaction) raiseRevision() {
+	if version := t.command.Revision + 1; version > t.state.FormatVersion {
+		t.state.FormatVersion = version
+		t.saveState()
+	}
+}
+
+// getRevision returns the revision whose rules apply to the present entry.
+func (s *Shard) getRevision() uint32 { return max(s.state.FormatVersion, 1) - 1 }
 
 func (t *transaction) dispatchCommand() *protocol.Error {
 	switch operation := t.command.Operation.(type) {

@@ -250,21 +250,30 @@ func TestRemovedReplicaAnswersPending(t *testing.T) {
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	r := newReplica(t)
-	r.shard.state.FormatVersion++
+	r.shard.state.FormatVersion = 3
 	r.applyTick(0)
-	require.ErrorContains(t, r.shard.Load(r.db), "format version is 2, expected 1")
+	require.ErrorContains(t, r.shard.Load(r.db), "format version is 3, expected 1 to 2")
+}
+
+func TestRevisionNeverDecreases(t *testing.T) {
+	r := newReplica(t)
+	newer, older := r.newPut("a"), r.newPut("b")
+	newer.Revision, older.Revision = protocol.Revision1, protocol.Revision0
+	r.applyEntries(r.encodeCommand(newer), r.encodeCommand(older))
+	require.NoError(t, r.shard.Load(r.db))
+	require.Equal(t, protocol.Revision1, r.shard.GetStats().Revision)
 }
 
 func TestUnknownCommandRevisionStopsTheReplica(t *testing.T) {
 	r := newReplica(t)
 	command := r.newPut("key")
-	command.Revision = 1
+	command.Revision = 2
 	// A leader refuses to propose it, so only a newer release can put it in the log.
-	require.ErrorContains(t, ValidateCommand(command), "revision 1")
+	require.ErrorContains(t, ValidateCommand(command), "revision 2")
 	batch := r.db.NewIndexedBatch()
 	defer batch.Close()
 	_, err := r.shard.Apply(batch, 1000, r.encodeCommand(command))
-	require.ErrorContains(t, err, "revision 1")
+	require.ErrorContains(t, err, "revision 2")
 }
 
 // FuzzApply applies an arbitrary entry to a shard with an object and an open upload.
@@ -285,7 +294,7 @@ func FuzzApply(f *testing.F) {
 		f.Add(r.encodeCommand(command))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if command := new(protocol.Command); command.UnmarshalVT(data) == nil && command.Revision != 0 {
+		if command := new(protocol.Command); command.UnmarshalVT(data) == nil && command.Revision > protocol.LatestRevision {
 			t.Skip("TestUnknownCommandRevisionStopsTheReplica covers it")
 		}
 		r := newReplica(t)

@@ -225,8 +225,9 @@ func validateTick(tick *protocol.Tick) error {
 }
 
 func checkRevision(command *protocol.Command) error {
-	if command.GetRevision() != 0 {
-		return newInvalidError("command has revision %d, expected 0; it needs a newer release", command.Revision)
+	if command.GetRevision() > protocol.LatestRevision {
+		return newInvalidError("command has revision %d, expected at most %d; it needs a newer release",
+			command.Revision, protocol.LatestRevision)
 	}
 	return nil
 }
