@@ -114,6 +114,7 @@ func (f *memoryFile) setPageLocked(pageIndex int64, contents *page) {
 	if _, isChanged := node.syncedPages[pageIndex]; !isChanged {
 		node.syncedPages[pageIndex] = node.pages[pageIndex]
 	}
+	delete(node.failedPages, pageIndex)
 	previousCount := len(node.pages)
 	if contents == nil {
 		delete(node.pages, pageIndex)

@@ -34,6 +34,8 @@ type inode struct {
 	// contents of each page that has changed since the last sync.
 	pages, syncedPages map[int64]*page
 	size, syncedSize   int64
+	// failedPages marks the elements of syncedPages that a sync skips; see FailWriteback.
+	failedPages map[int64]bool
 }
 
 func newDirectory() *inode {
@@ -57,7 +59,7 @@ func (n *inode) markSynced() {
 		change.applyTo(n.syncedEntries)
 	}
 	n.unsyncedChanges = nil
-	clear(n.syncedPages)
+	maps.DeleteFunc(n.syncedPages, func(pageIndex int64, _ *page) bool { return !n.failedPages[pageIndex] })
 	n.syncedSize = n.size
 }
 

@@ -68,7 +68,7 @@ func (m *maintainer) recoverStore() error {
 func (m *maintainer) replaySegment(start Position) error {
 	s, segmentID := m.store, start.getSegmentID()
 	// The last commit may be in the page cache only, and a repeated write would be acknowledged from it.
-	if err := s.syncSegment(segmentID); err != nil {
+	if err := filesystem.SyncAndEvict(s.options.FS, s.getFilePath(segmentsDirectory, segmentID)); err != nil {
 		return err
 	}
 	var groups []group
@@ -204,11 +204,7 @@ func (m *maintainer) replayDeletes() (lastSegmentID uint32, err error) {
 
 // readSyncedFile returns contents that a power loss can no longer take back.
 func readSyncedFile(fileSystem filesystem.FS, path string) ([]byte, error) {
-	file, err := fileSystem.OpenDataFile(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := errors.Join(file.SyncData(), file.Close()); err != nil {
+	if err := filesystem.SyncAndEvict(fileSystem, path); err != nil {
 		return nil, err
 	}
 	return filesystem.ReadFile(fileSystem, path)

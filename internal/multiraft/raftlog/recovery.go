@@ -1,14 +1,12 @@
 package raftlog
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
@@ -40,6 +38,10 @@ func (l *Log) recoverSegments() error {
 		return err
 	}
 	lastNumber := numbers[len(numbers)-1]
+	// Only the last frame can be missing from the device, after a process crash or a failed sync.
+	if err := filesystem.SyncAndEvict(l.options.FS, l.options.getSegmentPath(lastNumber)); err != nil {
+		return err
+	}
 	frames, err := l.readSegment(lastNumber)
 	if err == nil && len(frames) == 0 {
 		// The first frame of a new segment is torn. Its predecessor must be intact.
@@ -65,12 +67,7 @@ func (l *Log) recoverSegments() error {
 			return err
 		}
 	}
-	// After a process crash the last frame may be only in the page cache.
-	file, err := l.options.FS.OpenReadWrite(l.options.getSegmentPath(lastNumber), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.SyncData(), file.Close(), filesystem.SyncDirectory(l.options.FS, l.options.Directory))
+	return filesystem.SyncDirectory(l.options.FS, l.options.Directory)
 }
 
 func (l *Log) listSegments() ([]uint32, error) {
