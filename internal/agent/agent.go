@@ -37,6 +37,7 @@ type Options struct {
 	// Directory is created if it is absent.
 	Directory string
 	ClusterID string
+	NodeName  string
 	Router    *routing.Router
 	// Server is nil for a node without a native listener.
 	Server *rpc.Server
@@ -88,7 +89,7 @@ func Open(options Options) (*Agent, error) {
 }
 
 func (a *Agent) handleGetWitness(_ context.Context, _ *rpc.Call, request *protocol.GetWitnessRequest) (rpc.Message, error) {
-	response := &protocol.GetWitnessResponse{Count: a.witness.getCount(request.StoreId)}
+	response := &protocol.GetWitnessResponse{Count: a.witness.getCount(request.StoreId), NodeName: a.options.NodeName}
 	if view := a.options.Router.View(); request.KnownEpoch > 0 && view.Epoch() > request.KnownEpoch {
 		response.Changes = view.Delta(request.KnownEpoch)
 	}

@@ -64,7 +64,7 @@ func (m *Member) collectAnswers(ctx context.Context, answers map[uint32]witnessA
 	var calls sync.WaitGroup
 	for _, node := range witnesses {
 		calls.Go(func() {
-			if answer, hasAnswered := m.askWitness(ctx, node, view.Epoch()); hasAnswered {
+			if answer, hasAnswered := m.queryWitness(ctx, view, node); hasAnswered {
 				mutex.Lock()
 				defer mutex.Unlock()
 				answers[node.Id] = answer
@@ -74,20 +74,32 @@ func (m *Member) collectAnswers(ctx context.Context, answers map[uint32]witnessA
 	calls.Wait()
 }
 
-func (m *Member) askWitness(ctx context.Context, node *protocol.Node, knownEpoch uint64) (witnessAnswer, bool) {
+func (m *Member) queryWitness(ctx context.Context, view *clustermap.View, node *protocol.Node) (witnessAnswer, bool) {
 	var peer protocol.GetGenesisResponse
 	if node.Role == protocol.Role_ROLE_METADATA && !m.callPeer(ctx, node.Address, protocol.Method_GET_GENESIS, &protocol.GetGenesisRequest{}, &peer) {
 		return witnessAnswer{}, false
 	}
 	var response protocol.GetWitnessResponse
-	request := &protocol.GetWitnessRequest{StoreId: m.host.StoreID(), KnownEpoch: knownEpoch}
+	request := &protocol.GetWitnessRequest{StoreId: m.host.StoreID(), KnownEpoch: view.Epoch()}
 	if !m.callPeer(ctx, node.Address, protocol.Method_GET_WITNESS, request, &response) {
 		return witnessAnswer{}, false
 	}
 	if response.Changes != nil {
 		m.options.Router.Install(response.Changes)
 	}
-	return witnessAnswer{storeID: peer.GetNode().GetStoreId(), witnessedCount: response.Count}, true
+	answer := witnessAnswer{storeID: peer.GetNode().GetStoreId(), witnessedCount: response.Count}
+	return answer, isAnswerFrom(view, node, response.NodeName)
+}
+
+// isAnswerFrom reports whether node itself answered at its address, so that no witness is counted twice.
+// A witness of revision 0 gives no name, and counts only if no other node has its address.
+func isAnswerFrom(view *clustermap.View, node *protocol.Node, answeringName string) bool {
+	if answeringName != "" {
+		return answeringName == node.Name
+	}
+	return !slices.ContainsFunc(listWitnesses(view, node), func(other *protocol.Node) bool {
+		return other.Address == node.Address
+	})
 }
 
 // listWitnesses returns the other nodes that keep sync counts.

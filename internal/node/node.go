@@ -187,7 +187,7 @@ func (n *Node) connect() (err error) {
 	n.onClose(n.server.Close)
 	n.agent, err = agent.Open(agent.Options{
 		FS: n.environment.FS, Directory: n.environment.FS.PathJoin(n.config.DataDirectory, "agent"),
-		ClusterID: n.config.ClusterID, Router: n.router, Server: n.server, Logger: logger,
+		ClusterID: n.config.ClusterID, NodeName: n.config.Name, Router: n.router, Server: n.server, Logger: logger,
 	})
 	return err
 }

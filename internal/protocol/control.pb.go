@@ -1431,8 +1431,10 @@ func (x *GetWitnessRequest) GetKnownEpoch() uint64 {
 type GetWitnessResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest count seen for the store.
-	Count         uint64      `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
-	Changes       *ClusterMap `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"`
+	Count   uint64      `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Changes *ClusterMap `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"`
+	// The answering node, which may have taken over another node's address. Empty at revision 0.
+	NodeName      string `protobuf:"bytes,3,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1479,6 +1481,13 @@ func (x *GetWitnessResponse) GetChanges() *ClusterMap {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *GetWitnessResponse) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
 }
 
 var File_control_proto protoreflect.FileDescriptor
@@ -1595,10 +1604,11 @@ const file_control_proto_rawDesc = "" +
 	"\x11GetWitnessRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
-	"knownEpoch\"Y\n" +
+	"knownEpoch\"v\n" +
 	"\x12GetWitnessResponse\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12-\n" +
-	"\achanges\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\achangesB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\achanges\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\achanges\x12\x1b\n" +
+	"\tnode_name\x18\x03 \x01(\tR\bnodeNameB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once

@@ -513,6 +513,7 @@ func (m *GetWitnessResponse) CloneVT() *GetWitnessResponse {
 	r := new(GetWitnessResponse)
 	r.Count = m.Count
 	r.Changes = m.Changes.CloneVT()
+	r.NodeName = m.NodeName
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1243,6 +1244,9 @@ func (this *GetWitnessResponse) EqualVT(that *GetWitnessResponse) bool {
 		return false
 	}
 	if !this.Changes.EqualVT(that.Changes) {
+		return false
+	}
+	if this.NodeName != that.NodeName {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2576,6 +2580,13 @@ func (m *GetWitnessResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NodeName) > 0 {
+		i -= len(m.NodeName)
+		copy(dAtA[i:], m.NodeName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NodeName)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.Changes != nil {
 		size, err := m.Changes.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3103,6 +3114,10 @@ func (m *GetWitnessResponse) SizeVT() (n int) {
 	}
 	if m.Changes != nil {
 		l = m.Changes.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.NodeName)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6265,6 +6280,38 @@ func (m *GetWitnessResponse) UnmarshalVT(dAtA []byte) error {
 			if err := m.Changes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NodeName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,76 @@
+package metadata_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/simcluster"
+)
+
+// The leader's disk loses its last 5 s, and the only other holder of those entries starts 10 s later.
+// A rollback that is too recent for the storage servers to have witnessed is the blind spot of P1.
+func TestRolledBackDiskDoesNotVoteWhileCoVoterStartsLate(t *testing.T) {
+	runSimulation(t, func(options *simcluster.Options) { options.Settings.ShardCount = 1 }, func(_ *testing.T, f *fixture) {
+		f.putObject("latest", 100)
+		time.Sleep(30 * time.Second)
+		leader := f.GetLeader(0)
+		followers := f.listOtherMetadataNodes(leader)
+		followers[0].Kill()
+		snapshot := leader.GetFileSystem().Clone()
+		f.putObject("latest", 200)
+		time.Sleep(5 * time.Second)
+		followers[1].Kill()
+		leader.ReplaceDisk(snapshot)
+		f.startNodes(leader, followers[0])
+		time.Sleep(10 * time.Second)
+		f.startNodes(followers[1])
+		time.Sleep(time.Minute)
+		f.requireContents()
+	})
+}
+
+// Seven nodes witness the store, so three others must answer. Only two are up, but the map lists one of them
+// at two nodes' addresses.
+func TestWitnessIsCountedOnceAfterAddressReuse(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		options.StorageCount = 4
+		options.Settings.ShardCount = 1
+		options.Settings.DataFragments = 1
+		options.Settings.ParityFragments = 1
+	}
+	for _, isAddressReused := range []bool{false, true} {
+		t.Run(fmt.Sprint("isAddressReused=", isAddressReused), func(t *testing.T) {
+			runSimulation(t, configure, func(t *testing.T, f *fixture) {
+				f.putObject("latest", 100)
+				moved := f.GetNode("storage-1")
+				f.GetNode("storage-2").Kill()
+				moved.Kill()
+				if isAddressReused {
+					moved.Config.Address = f.GetNode("storage-2").Config.Address
+					moved.Config.ListenAddress = moved.Config.Address
+				}
+				f.startNodes(moved)
+				time.Sleep(30 * time.Second)
+				require.Equal(t, moved.Config.Address, f.refreshView().NodeByName("storage-1").Address)
+				moved.Kill()
+				f.GetNode("metadata-3").Kill()
+				time.Sleep(5 * time.Second)
+				snapshot := f.GetNode("metadata-1").GetFileSystem().Clone()
+				f.putObject("latest", 200)
+				time.Sleep(3 * time.Minute)
+				for _, name := range []string{"metadata-2", "storage-3", "storage-4"} {
+					f.GetNode(name).Kill()
+				}
+				f.GetNode("metadata-1").ReplaceDisk(snapshot)
+				f.startNodes(f.GetNode("metadata-1"), f.GetNode("metadata-3"), moved)
+				time.Sleep(time.Minute)
+				_, err := f.NewClient("reader").Stat(t.Context(), bucketName, "latest")
+				require.ErrorIs(t, err, client.ErrUnavailable, "no running server holds the latest version")
+			})
+		})
+	}
+}
