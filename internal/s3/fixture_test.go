@@ -3,6 +3,7 @@ package s3_test
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"crypto/rand"
@@ -37,6 +38,12 @@ const (
 	minPartSize = 5 << 20
 )
 
+// User-Agent headers of real clients, shortened.
+const (
+	boto3Agent  = "Boto3/1.43.107 md/Botocore#1.43.107 ua/2.1 os/linux lang/python#3.11 Botocore/1.43.107"
+	cppSDKAgent = "aws-sdk-cpp/1.11.833 ua/2.1 api/S3 os/Linux lang/c++#C++17"
+)
+
 // fixture is a simulated cluster with two gateways and one bucket, and one caller of one gateway.
 type fixture struct {
 	*testing.T
@@ -46,6 +53,8 @@ type fixture struct {
 
 	scheme, address string
 	credentials     aws.Credentials
+	// userAgent defaults to boto3Agent.
+	userAgent string
 }
 
 func runWithGateways(t *testing.T, test func(*fixture)) { runWithScheme(t, "http", test) }
@@ -91,6 +100,12 @@ func (f *fixture) withCredentials(accessKey, secretKey string) *fixture {
 	return &other
 }
 
+func (f *fixture) withUserAgent(userAgent string) *fixture {
+	other := *f
+	other.userAgent = userAgent
+	return &other
+}
+
 // withGrants returns a caller with a new access key.
 func (f *fixture) withGrants(grants ...admin.Grant) *fixture {
 	key, err := admin.CreateKey(f.Context(), f.cluster.NewRouter("admin"), rand.Text(), false, grants)
@@ -115,6 +130,7 @@ func (f *fixture) newRequest(line string, body []byte, headers ...string) *http.
 		name, value, _ := strings.Cut(header, ": ")
 		request.Header.Add(name, value)
 	}
+	request.Header.Set("User-Agent", cmp.Or(f.userAgent, boto3Agent))
 	return request
 }
 

@@ -26,7 +26,8 @@ func (c *call) parseIdentity() (client.Identity, error) {
 		}
 		return client.Identity{WriteID: writeID}, nil
 	}
-	if invocationID := c.request.Header.Get("Amz-Sdk-Invocation-Id"); invocationID != "" {
+	invocationID := c.request.Header.Get("Amz-Sdk-Invocation-Id")
+	if invocationID != "" && hasUniqueInvocationIDs(c.request.UserAgent()) {
 		return c.deriveIdentity(c.authorization.AccessKey, invocationID), nil
 	}
 	return client.Identity{}, nil

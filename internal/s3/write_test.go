@@ -128,6 +128,31 @@ func TestInvocationIDIsScoped(t *testing.T) {
 	})
 }
 
+// Forked processes of the C++ and Rust SDKs repeat each other's invocation IDs.
+func TestRepeatedInvocationIDOfOtherSDKsIsNewWrite(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		content := []byte("content")
+		deletes := map[string]string{
+			"DELETE /runs/key":  "",
+			"POST /runs?delete": "<Delete><Object><Key>key</Key></Object></Delete>",
+		}
+		f.put("/runs/source", content)
+		for _, userAgent := range []string{cppSDKAgent, cppSDKAgent + " app/Boto3/1", "aws-sdk-rust/1.3.8", "unknown"} {
+			caller := f.withUserAgent(userAgent)
+			for line, body := range deletes {
+				caller.put("/runs/key", content, invocationHeader)
+				f.requireContent("/runs/key", content)
+				caller.send(line, []byte(body), invocationHeader)
+				f.requireAbsent("/runs/key")
+				caller.put("/runs/key", nil, invocationHeader, "X-Amz-Copy-Source: runs/source")
+				f.requireContent("/runs/key", content)
+				caller.send(line, []byte(body), invocationHeader)
+				f.requireAbsent("/runs/key")
+			}
+		}
+	})
+}
+
 func TestRetriedDeleteSparesNewerObject(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		for line, body := range map[string]string{"DELETE /runs/key": "", "POST /runs?delete": "<Delete><Object><Key>key</Key></Object></Delete>"} {

@@ -32,6 +32,7 @@ func TestClients(t *testing.T) {
 		"aws-debian":  func(f *fixture) { testAWSCLI(f, "/usr/bin/aws") },
 		"boto3":       testBoto3,
 		"s3fs":        testS3FS,
+		"pyarrow":     testPyArrow,
 		"rclone":      testRclone,
 		"s5cmd":       testS5cmd,
 		"mc":          testMinIOClient,

@@ -24,6 +24,7 @@ create_environment() {
 create_environment clients awscli=2.36.47 rclone=1.73.3 s5cmd=2.3.0 minio-client=2025.08.13
 create_environment boto3 boto3=1.43.107 ruff=0.16.9 mypy=2.3.0
 create_environment s3fs s3fs=2026.9.0
+create_environment pyarrow pyarrow-core=25.0.0
 
 if [[ ! -x /usr/bin/aws || ! -x /usr/bin/samtools ]]; then
 	command -v apt-get >/dev/null || fail "apt-get is not on PATH; install awscli and samtools into /usr/bin"

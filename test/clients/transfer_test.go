@@ -123,3 +123,5 @@ func testS3FS(f *fixture) {
 	f.runPython("s3fs", "check_s3fs.py", f.bucket, f.endpoint)
 	f.requireStored("", files{"log.txt": []byte("first\nsecond\n")})
 }
+
+func testPyArrow(f *fixture) { f.runPython("pyarrow", "check_pyarrow.py", f.bucket, f.endpoint) }
