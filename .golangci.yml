@@ -4,6 +4,7 @@ run:
   build-tags:
     - clients
     - release
+    - upgrade
 
 linters:
   default: standard

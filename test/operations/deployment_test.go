@@ -38,10 +38,14 @@ type deployment struct {
 	nextPort  int
 	inventory inventory.Inventory
 	processes map[string]*supervisor.Process
+	// executable runs the commands, and the nodes that start from now on.
+	executable string
 }
 
 // newDeployment initializes 3 metadata servers and 4 storage servers with 2+1 coding, and starts nothing.
-func newDeployment(t *testing.T) *deployment {
+func newDeployment(t *testing.T) *deployment { return newDeploymentOf(t, testcluster.Executable) }
+
+func newDeploymentOf(t *testing.T, executable string) *deployment {
 	if testing.Short() {
 		t.Skip("starts real processes")
 	}
@@ -51,7 +55,7 @@ func newDeployment(t *testing.T) *deployment {
 	// A drained disk is removed one lease after its last fragment has moved.
 	settings.ReadLease.Duration = 2 * time.Second
 	d := &deployment{
-		t: t, directory: t.TempDir(), nextPort: testcluster.ReservePorts(t),
+		t: t, directory: t.TempDir(), nextPort: testcluster.ReservePorts(t), executable: executable,
 		inventory: inventory.Inventory{TLS: new(true), Settings: settings}, processes: map[string]*supervisor.Process{},
 	}
 	t.Cleanup(d.close)
@@ -138,7 +142,7 @@ func (d *deployment) runInit(flags ...string) {
 }
 
 func (d *deployment) run(arguments ...string) testcluster.Output {
-	command := exec.CommandContext(d.t.Context(), testcluster.Executable, arguments...)
+	command := exec.CommandContext(d.t.Context(), d.executable, arguments...)
 	command.Env = append(os.Environ(), "CPSTORE_CONFIG="+d.getClientPath())
 	return testcluster.RunCommand(d.t, command)
 }
@@ -157,7 +161,7 @@ func decodeOutput[Value any](d *deployment, arguments ...string) (value Value) {
 }
 
 func (d *deployment) launchProcess(name string, arguments ...string) {
-	process, err := supervisor.Start(name, append([]string{testcluster.Executable}, arguments...), d.joinPath("logs"))
+	process, err := supervisor.Start(name, append([]string{d.executable}, arguments...), d.joinPath("logs"))
 	require.NoError(d.t, err)
 	d.processes[name] = process
 }

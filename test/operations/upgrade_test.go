@@ -1,0 +1,165 @@
+//go:build upgrade
+
+package operations
+
+import (
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/test/testcluster"
+)
+
+const (
+	// releasedCommit is v0.1.0.
+	releasedCommit      = "9c4cb00d2fe9d3312ff169eb83761620c4b0dd94"
+	repositoryDirectory = "../.."
+	// callsPerStep is the least load that each combination of releases receives.
+	callsPerStep = 600
+)
+
+var alarmingLogLine = regexp.MustCompile(`(?im)^.*(level=ERROR|quarantin|diverge|panic).*$`)
+
+// TestRollingUpgrade follows "Upgrade" in docs/operations.md, from releasedCommit to the working tree.
+func TestRollingUpgrade(t *testing.T) {
+	releasedSource := extractReleasedSource(t)
+	releasedExecutable := buildProgram(t, releasedSource, "./cmd/cpstore")
+	d := newDeploymentOf(t, releasedExecutable)
+	d.addServer(config.RoleGateway, 1)
+	d.addServer(config.RoleGateway, 2)
+	d.runInit()
+	d.startNodes(d.listNames("")...)
+	d.waitUntilHealthy()
+	d.runSuccessfully("bucket", "create", bucketName)
+
+	const clientPackage = "./test/upgrade/clientprocess"
+	s3Client := d.newBalancedS3Client()
+	load := startMixedLoad(t, map[string]callFunc{
+		releasedClientName: d.startClientProcess(buildProgram(t, releasedSource, clientPackage)),
+		currentClientName:  d.startClientProcess(buildProgram(t, repositoryDirectory, clientPackage)),
+		s3ClientName:       s3Client.call,
+	})
+	checkStep := func() {
+		d.waitUntilHealthy()
+		d.runCommandCycle(releasedExecutable, testcluster.Executable)
+		d.runCommandCycle(testcluster.Executable, releasedExecutable)
+		load.waitForCalls(callsPerStep)
+	}
+	d.executable = testcluster.Executable
+	checkStep()
+
+	for _, name := range d.listNames(config.RoleMetadata) {
+		require.Equal(t, protocol.Revision0, d.getRevision(), "%s still runs the released binary", name)
+		t.Log("upgrade", name)
+		d.restartNode(name)
+		checkStep()
+	}
+	d.waitUntil(func(t *assert.CollectT) { assert.Equal(t, protocol.Revision1, d.getRevision()) })
+	for _, name := range d.listNames(config.RoleStorage) {
+		t.Log("upgrade", name)
+		d.restartNode(name)
+		checkStep()
+	}
+	for _, name := range d.listNames(config.RoleGateway) {
+		t.Log("upgrade", name)
+		s3Client.removeGateway(d.getServer(name).Address)
+		d.restartNode(name)
+		s3Client.addGateway(d.getServer(name).Address)
+		checkStep()
+	}
+	load.stop()
+
+	// Each restart moves the server's leaderships, so that other replicas give the answers.
+	for _, name := range d.listNames(config.RoleMetadata) {
+		d.processes[name].Stop()
+		load.verifyState()
+		d.startNodes(name)
+		d.waitUntilHealthy()
+	}
+	result := decodeOutput[admin.CheckResult](d, "fsck", "--verify-data")
+	require.Zero(t, result.DegradedStripeCount)
+	require.EqualValues(t, load.countObjects(), result.ObjectCount)
+	for _, name := range d.listNames("") {
+		assert.False(t, d.processes[name].HasExited(), name)
+		assert.NoDirExists(t, filepath.Join(d.getServer(name).DataDirectory, "quarantine"))
+		assert.Empty(t, alarmingLogLine.FindAllString(d.readLog(name), 10), "log of %s", name)
+	}
+	t.Log(load.callCount.Load(), "checked calls")
+}
+
+// runProgram runs a build tool in directory. failureHint explains a failure.
+func runProgram(t *testing.T, directory, failureHint string, arguments ...string) {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+	command.Dir = directory
+	command.Env = append(command.Environ(), "CGO_ENABLED=0")
+	output := testcluster.RunCommand(t, command)
+	require.Zero(t, output.ExitCode, "%s: %q: %s", failureHint, arguments, output.Stderr)
+}
+
+// extractReleasedSource returns a directory with the tree of releasedCommit and the present test/upgrade.
+func extractReleasedSource(t *testing.T) string {
+	directory := t.TempDir()
+	archivePath := filepath.Join(t.TempDir(), "source.tar")
+	runProgram(t, repositoryDirectory, "the git history must contain the released commit (git fetch --unshallow)",
+		"git", "archive", "--output", archivePath, releasedCommit)
+	runProgram(t, directory, "extract the released source", "tar", "--extract", "--file", archivePath)
+	require.NoError(t, os.CopyFS(filepath.Join(directory, "test", "upgrade"), os.DirFS("../upgrade")))
+	return directory
+}
+
+// buildProgram returns the executable's path. -trimpath lets the build cache serve every temporary directory.
+func buildProgram(t *testing.T, moduleDirectory, packagePath string) string {
+	executable := filepath.Join(t.TempDir(), filepath.Base(packagePath))
+	runProgram(t, moduleDirectory, "build in "+moduleDirectory,
+		"go", "build", "-trimpath", "-buildvcs=false", "-o", executable, packagePath)
+	return executable
+}
+
+// getRevision reads the cluster's revision from the control leader.
+func (d *deployment) getRevision() uint32 {
+	clientConfig, err := client.LoadConfig(d.getClientPath())
+	require.NoError(d.t, err)
+	router, err := clientConfig.NewRouter(slog.New(slog.DiscardHandler))
+	require.NoError(d.t, err)
+	defer router.Close()
+	status, err := admin.GetStatus(d.t.Context(), router)
+	require.NoError(d.t, err)
+	return status.Details.Map.Settings.Revision
+}
+
+// runCommandCycle creates a bucket and publishes a run with one executable. With the other, it downloads the
+// run and deletes the bucket. Every cycle uses the same bucket name.
+func (d *deployment) runCommandCycle(writerExecutable, readerExecutable string) {
+	previousExecutable := d.executable
+	defer func() { d.executable = previousExecutable }()
+	sourceDirectory := d.t.TempDir()
+	outputDirectory := filepath.Join(d.t.TempDir(), "run")
+	content := newRandomContent(100_000)
+	require.NoError(d.t, os.WriteFile(filepath.Join(sourceDirectory, "reads"), content, 0o600))
+
+	d.executable = writerExecutable
+	d.runSuccessfully("bucket", "create", "scratch")
+	d.runSuccessfully("publish", sourceDirectory, "scratch/run")
+
+	d.executable = readerExecutable
+	d.runSuccessfully("download", "scratch/run", outputDirectory)
+	downloaded, err := os.ReadFile(filepath.Join(outputDirectory, "reads"))
+	require.NoError(d.t, err)
+	require.Equal(d.t, content, downloaded)
+	d.runSuccessfully("rm", "scratch/run/reads")
+	require.Contains(d.t, d.run("bucket", "delete", "scratch").Stderr, "not empty")
+	d.runSuccessfully("rm", "scratch/run/manifest.json")
+	d.runSuccessfully("bucket", "delete", "scratch")
+	d.runSuccessfully("status")
+}
