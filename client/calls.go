@@ -12,10 +12,21 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
+// incarnation identifies a bucket from its creation to its deletion. The zero value matches none.
+type incarnation struct {
+	bucketID uint32
+	// deletionEpoch is that of the previous bucket with this ID, or 0.
+	deletionEpoch uint64
+}
+
+func newIncarnation(bucket *protocol.Bucket) incarnation {
+	return incarnation{bucketID: bucket.GetId(), deletionEpoch: bucket.GetLastDeletionEpoch()}
+}
+
 // target is a key in one incarnation of a bucket.
 type target struct {
 	bucket, key string
-	bucketID    uint32
+	incarnation
 }
 
 func (t target) wrapError(operation string, err error) error {
@@ -51,20 +62,21 @@ func (c *Client) waitForView(ctx context.Context) (*clustermap.View, error) {
 	return view, convertError(ctx, err, ErrUnavailable)
 }
 
-// resolveBucket returns a bucket's ID. It refreshes the map if the name is unknown or has the ID staleID.
-func (c *Client) resolveBucket(ctx context.Context, name string, staleID uint32) (uint32, error) {
+// resolveBucket returns a name's incarnation. It refreshes the map if that has none, or has stale.
+func (c *Client) resolveBucket(ctx context.Context, name string, stale incarnation) (incarnation, error) {
 	view, err := c.waitForView(ctx)
 	if err != nil {
-		return 0, err
+		return incarnation{}, err
 	}
-	if bucket := view.BucketByName(name); bucket != nil && bucket.Id != staleID {
-		return bucket.Id, nil
+	if bucket := view.BucketByName(name); (bucket != nil) && (newIncarnation(bucket) != stale) {
+		return newIncarnation(bucket), nil
 	}
-	if view, err = c.refreshView(ctx); err != nil {
-		return 0, err
+	view, err = c.refreshView(ctx)
+	if err != nil {
+		return incarnation{}, err
 	}
 	bucket, err := findBucket(view, name)
-	return bucket.GetId(), err
+	return newIncarnation(bucket), err
 }
 
 func findBucket(view *clustermap.View, name string) (*protocol.Bucket, error) {
@@ -78,25 +90,27 @@ func (c *Client) resolveTarget(ctx context.Context, bucket, key string) (target,
 	if err := protocol.ValidateKey(key); err != nil {
 		return target{}, convertInvalid(err)
 	}
-	bucketID, err := c.resolveBucket(ctx, bucket, 0)
-	return target{bucket, key, bucketID}, err
+	current, err := c.resolveBucket(ctx, bucket, incarnation{})
+	return target{bucket, key, current}, err
 }
 
-// useBucket calls use with the bucket's ID, and again if the bucket was deleted and created again.
-func (c *Client) useBucket(ctx context.Context, name string, use func(bucketID uint32) error) error {
+// useBucket calls use with the name's incarnation, and again if the bucket was deleted and created again.
+func (c *Client) useBucket(ctx context.Context, name string, use func(incarnation) error) error {
+	var stale incarnation
 	var useErr error
-	for staleID := uint32(0); ; {
-		bucketID, err := c.resolveBucket(ctx, name, staleID)
+	for {
+		current, err := c.resolveBucket(ctx, name, stale)
 		if err != nil {
 			return err
 		}
-		if bucketID == staleID {
+		if current == stale {
 			return useErr
 		}
-		if useErr = use(bucketID); !errors.Is(useErr, ErrBucketNotFound) {
+		useErr = use(current)
+		if !errors.Is(useErr, ErrBucketNotFound) {
 			return useErr
 		}
-		staleID = bucketID
+		stale = current
 	}
 }
 
@@ -104,7 +118,7 @@ func (c *Client) useBucket(ctx context.Context, name string, use func(bucketID u
 func (c *Client) useKey(ctx context.Context, operation, bucket, key string, use func(target) error) error {
 	err := convertInvalid(protocol.ValidateKey(key))
 	if err == nil {
-		err = c.useBucket(ctx, bucket, func(bucketID uint32) error { return use(target{bucket, key, bucketID}) })
+		err = c.useBucket(ctx, bucket, func(current incarnation) error { return use(target{bucket, key, current}) })
 	}
 	return wrapError(operation, bucket, key, err)
 }

@@ -61,7 +61,8 @@ func (c *Client) List(ctx context.Context, bucket string, options ListOptions) i
 
 // ListPage returns one page of List. An unreachable shard is an error, never a shorter page.
 func (c *Client) ListPage(ctx context.Context, bucket string, options ListOptions) (page Page, err error) {
-	err = c.useBucket(ctx, bucket, func(bucketID uint32) error {
+	err = c.useBucket(ctx, bucket, func(current incarnation) error {
+		bucketID := current.bucketID
 		if max(len(options.Prefix), len(options.Delimiter), len(options.StartAfter)) > MaxKeyBytes {
 			return fmt.Errorf("%w: prefix, delimiter and start key have %d, %d and %d bytes, the limit is %d each",
 				ErrInvalidArgument, len(options.Prefix), len(options.Delimiter), len(options.StartAfter), MaxKeyBytes)

@@ -79,7 +79,8 @@ type UploadPage struct {
 
 // ListUploads returns one page of a bucket's multipart uploads.
 func (c *Client) ListUploads(ctx context.Context, bucket string, options ListUploadsOptions) (page UploadPage, err error) {
-	err = c.useBucket(ctx, bucket, func(bucketID uint32) error {
+	err = c.useBucket(ctx, bucket, func(current incarnation) error {
+		bucketID := current.bucketID
 		var afterUploadID []byte
 		if options.AfterUploadID != "" {
 			id, err := uuid.Parse(options.AfterUploadID)

@@ -164,7 +164,8 @@ func (s *StagedObject) stageUpload(ctx context.Context, reader *sourceReader, fi
 // convertExpiry turns each error that staging again would resolve into ErrAttemptExpired.
 func (s *StagedObject) convertExpiry(ctx context.Context, err error) error {
 	if s.target.bucketID != 0 && errors.Is(err, ErrBucketNotFound) {
-		if bucketID, resolveErr := s.client.resolveBucket(ctx, s.target.bucket, s.target.bucketID); resolveErr == nil && bucketID != s.target.bucketID {
+		current, resolveErr := s.client.resolveBucket(ctx, s.target.bucket, s.target.incarnation)
+		if (resolveErr == nil) && (current != s.target.incarnation) {
 			return replaceSentinel(err, ErrBucketNotFound, ErrAttemptExpired)
 		}
 	}

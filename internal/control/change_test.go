@@ -20,15 +20,15 @@ func (f *mapFixture) createBucket(request *protocol.CreateBucketRequest) error {
 
 func (f *mapFixture) beginDeletion(knownEpoch uint64) (generation uint64) {
 	require.NoError(f.t, f.commit(func(d *draft) (err error) {
-		generation, err = d.beginDeletion(&protocol.DeleteBucketRequest{BucketId: testBucketID, KnownEpoch: knownEpoch})
+		generation, err = d.beginDeletion(testBucketID, d.limitKnownEpoch(knownEpoch))
 		return err
 	}))
 	return generation
 }
 
-func (f *mapFixture) advanceDeletion(generation uint64, isRefused bool) {
+func (f *mapFixture) advanceDeletion(generation uint64, result roundResult) {
 	require.NoError(f.t, f.commit(func(d *draft) error {
-		d.advanceDeletion(testBucketID, generation, isRefused)
+		d.advanceDeletion(testBucketID, generation, result)
 		return nil
 	}))
 }
@@ -55,7 +55,7 @@ func TestDuplicateCreationDoesNotRestoreDeletedBucket(t *testing.T) {
 	require.NoError(t, f.createBucket(accepted))
 	refused := &protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{2}, KnownEpoch: f.Epoch()}
 	testutil.RequireCode(t, protocol.Code_BUCKET_EXISTS, f.createBucket(refused))
-	f.advanceDeletion(f.beginDeletion(0), false)
+	f.advanceDeletion(f.beginDeletion(0), roundSucceeded)
 
 	require.NoError(t, f.createBucket(accepted))
 	testutil.RequireCode(t, protocol.Code_BUCKET_EXISTS, f.createBucket(refused))
@@ -68,7 +68,7 @@ func TestDuplicateCreationDoesNotRestoreDeletedBucket(t *testing.T) {
 func TestWriteOnceBucketNameIsNeverReused(t *testing.T) {
 	f := newMapFixture(t)
 	require.NoError(t, f.createBucket(&protocol.CreateBucketRequest{Name: "runs", IsWriteOnce: true, RequestId: []byte{1}}))
-	f.advanceDeletion(f.beginDeletion(0), false)
+	f.advanceDeletion(f.beginDeletion(0), roundSucceeded)
 	require.ErrorContains(t, f.createBucket(&protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{2}}), "write-once")
 }
 
@@ -79,18 +79,18 @@ func TestDeletionIgnoresResultsOfEarlierGenerations(t *testing.T) {
 	sealGeneration := f.beginDeletion(knownEpoch)
 	require.Equal(t, sealGeneration, f.beginDeletion(knownEpoch))
 
-	f.advanceDeletion(sealGeneration, true)
-	f.advanceDeletion(sealGeneration, false)
+	f.advanceDeletion(sealGeneration, roundRefused)
+	f.advanceDeletion(sealGeneration, roundSucceeded)
 	require.True(t, f.Bucket(1).IsUnsealing)
-	f.advanceDeletion(sealGeneration+1, false)
+	f.advanceDeletion(sealGeneration+1, roundSucceeded)
 
 	f.beginDeletion(knownEpoch)
 	require.False(t, isDeletionInProgress(f.Bucket(1)), "a duplicate of the refused request started another deletion")
 
 	require.Equal(t, sealGeneration+2, f.beginDeletion(f.Epoch()))
-	f.advanceDeletion(sealGeneration, false)
+	f.advanceDeletion(sealGeneration, roundSucceeded)
 	require.False(t, f.Bucket(1).IsDeleted)
-	f.advanceDeletion(sealGeneration+2, false)
+	f.advanceDeletion(sealGeneration+2, roundSucceeded)
 	require.True(t, f.Bucket(1).IsDeleted)
 }
 

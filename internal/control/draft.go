@@ -3,7 +3,8 @@ package control
 import (
 	"slices"
 
-	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -15,11 +16,13 @@ const (
 )
 
 // draft is a private deep copy of a complete map, with the next epoch. Records are modified in place or
-// appended, never reordered, so node and disk IDs equal their index plus one. Only addBucket removes records.
-// A method that returns an error leaves the draft unchanged.
+// appended, never reordered, so node and disk IDs equal their index plus one. Only addBucket inserts or removes
+// records. A method that returns an error leaves the draft unchanged.
 type draft struct {
 	*protocol.ClusterMap
 	base *protocol.ClusterMap
+	// rows holds the control group's state at the epoch of base. Only createBucket requires it.
+	rows pebble.Reader
 }
 
 func newDraft(base *protocol.ClusterMap) *draft {
@@ -38,7 +41,7 @@ func (d *draft) computeDelta() *protocol.ClusterMap {
 		Nodes:       listChanged(d.base.Nodes, d.Nodes),
 		Disks:       listChanged(d.base.Disks, d.Disks),
 		Groups:      listChanged(d.base.Groups, d.Groups),
-		Buckets:     listChanged(clustermap.PruneBuckets(d.base.Buckets, d.PrunedEpoch), d.Buckets),
+		Buckets:     listChangedBuckets(d.base.Buckets, d.Buckets),
 		Keys:        listChanged(d.base.Keys, d.Keys),
 	}
 	if !d.Settings.EqualVT(d.base.Settings) {

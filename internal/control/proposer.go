@@ -89,6 +89,7 @@ func (s *Service) proposeBatch(batch []*change) (epoch uint64, isChanged bool, e
 		return 0, false, err
 	}
 	d := newDraft(view.Delta(0))
+	d.rows = s.options.Host.DB()
 	for _, queued := range batch {
 		queued.err = queued.apply(d)
 	}

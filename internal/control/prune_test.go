@@ -21,6 +21,7 @@ func TestDeletedBucketsDoNotExhaustTheMap(t *testing.T) {
 	require.NoError(t, machine.Load(db))
 	commitDraft := func(change func(*draft)) {
 		d := newDraft(machine.View().Delta(0))
+		d.rows = db
 		change(d)
 		entry, err := encodeMap(d.computeDelta())
 		require.NoError(t, err)
@@ -31,12 +32,13 @@ func TestDeletedBucketsDoNotExhaustTheMap(t *testing.T) {
 		machine.Publish()
 	}
 	deleteBucket := func(d *draft, id uint32) {
-		generation, err := d.beginDeletion(&protocol.DeleteBucketRequest{BucketId: id})
+		generation, err := d.beginDeletion(id, d.base.Epoch)
 		require.NoError(t, err)
-		d.advanceDeletion(id, generation, false)
+		d.advanceDeletion(id, generation, roundSucceeded)
 	}
 	first := &protocol.CreateBucketRequest{Name: "first", RequestId: []byte{1}, KnownEpoch: 1}
 	commitDraft(func(d *draft) {
+		d.Settings.Revision = protocol.Revision1
 		require.NoError(t, d.createBucket(first, 1))
 		require.NoError(t, d.createBucket(&protocol.CreateBucketRequest{Name: "write-once", IsWriteOnce: true, RequestId: []byte{1}}, 1))
 		require.NoError(t, d.createBucket(&protocol.CreateBucketRequest{Name: "kept", RequestId: []byte{1}}, 1))
@@ -71,6 +73,26 @@ func TestDeletedBucketsDoNotExhaustTheMap(t *testing.T) {
 		require.False(t, other.IsBucketDeleted(other.BucketByName("kept").Id))
 	}
 	d := newDraft(view.Delta(0))
+	d.rows = db
 	testutil.RequireCode(t, protocol.Code_PRECONDITION_FAILED, d.createBucket(first, 1))
 	require.ErrorContains(t, d.createBucket(&protocol.CreateBucketRequest{Name: "write-once", RequestId: []byte{2}}, 1), "write-once")
+
+	// Pruned names get their IDs back. That prunes every other tombstone, except the one with the highest ID.
+	for id := uint32(4); id < 2*maxPrunableBuckets; {
+		commitDraft(func(d *draft) {
+			for range 500 {
+				name := fmt.Sprint("bucket-", id)
+				require.NoError(t, d.createBucket(&protocol.CreateBucketRequest{Name: name, RequestId: []byte{2}}, 1))
+				require.Equal(t, id, findLatestBucket(d.Buckets, name).Id)
+				deleteBucket(d, id)
+				id++
+			}
+		})
+	}
+	commitDraft(func(d *draft) {
+		require.NoError(t, d.createBucket(&protocol.CreateBucketRequest{Name: "new", RequestId: []byte{1}}, 1))
+	})
+	require.Nil(t, machine.View().Bucket(lastID-1))
+	require.Equal(t, lastID+1, machine.View().BucketByName("new").Id)
+	require.LessOrEqual(t, len(machine.View().Buckets()), maxPrunableBuckets+3)
 }

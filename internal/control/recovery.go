@@ -26,6 +26,7 @@ func NewRecoveredMap(surviving *protocol.ClusterMap, survivor *protocol.Node) (*
 		group.Replicas = []*protocol.Replica{{Id: uint64(self.Id)<<32 | d.Epoch, StoreId: self.StoreId}}
 		group.PreferredLeaderNodeId = self.Id
 	}
+	d.reconcileRecoveredBuckets()
 	stampRecords(d.ClusterMap)
 	return d.ClusterMap, nil
 }
@@ -34,6 +35,8 @@ func NewRecoveredMap(surviving *protocol.ClusterMap, survivor *protocol.Node) (*
 // A new bucket would otherwise take such an ID, and expose the objects that the shards hold under it.
 func AddRecoveredBuckets(clusterMap *protocol.ClusterMap, highestID uint32) {
 	for id := getNextBucketID(clusterMap.Buckets); id <= highestID; id++ {
-		clusterMap.Buckets = append(clusterMap.Buckets, &protocol.Bucket{Epoch: clusterMap.Epoch, Id: id, Name: fmt.Sprint("recovered-", id)})
+		clusterMap.Buckets = append(clusterMap.Buckets, &protocol.Bucket{
+			Epoch: clusterMap.Epoch, Id: id, Name: fmt.Sprint("recovered-", id), SealGeneration: clusterMap.Epoch,
+		})
 	}
 }

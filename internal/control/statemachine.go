@@ -26,6 +26,8 @@ const (
 	rowKey      = 'k'
 	rowNode     = 'n'
 	rowSettings = 's'
+	// rowPrunedBucket sorts after the kinds that make up the map.
+	rowPrunedBucket = 'z'
 )
 
 // StateMachine is the control group's multiraft.StateMachine. Each log entry is a delta that applies only at its base epoch.
@@ -88,18 +90,7 @@ func (m *StateMachine) Apply(batch *pebble.Batch, index uint64, data []byte) (an
 	}
 	previous := m.applied
 	m.applied, m.hasRows = next, true
-	return true, errors.Join(writeRows(batch, delta), deletePrunedRows(batch, previous, next))
-}
-
-// deletePrunedRows deletes the rows of the buckets that previous has and next lacks.
-func deletePrunedRows(batch *pebble.Batch, previous, next *clustermap.View) (err error) {
-	for _, bucket := range previous.Buckets() {
-		if bucket.IsDeleted && next.Bucket(bucket.Id) == nil {
-			key := binary.BigEndian.AppendUint32(append(multiraft.KeyPrefix(protocol.ControlGroupID), rowBucket), bucket.Id)
-			err = errors.Join(err, batch.Delete(key, nil))
-		}
-	}
-	return err
+	return true, errors.Join(writeRows(batch, delta), archivePrunedBuckets(batch, previous, next))
 }
 
 // Publish makes the applied entries visible to View and onChange.
@@ -126,10 +117,9 @@ func mergeEncodedMap(clusterMap *protocol.ClusterMap, encoded []byte) error {
 
 // writeRows stores each record as a ClusterMap that holds nothing else, so that readRows only merges the values.
 func writeRows(batch *pebble.Batch, delta *protocol.ClusterMap) (err error) {
-	prefix := multiraft.KeyPrefix(protocol.ControlGroupID)
 	writeRow := func(kind byte, id []byte, row *protocol.ClusterMap) {
 		value, encodeErr := encodeMap(row)
-		err = errors.Join(err, encodeErr, batch.Set(slices.Concat(prefix, []byte{kind}, id), value, nil))
+		err = errors.Join(err, encodeErr, batch.Set(makeRowKey(kind, id), value, nil))
 	}
 	encodeID := func(id uint32) []byte { return binary.BigEndian.AppendUint32(nil, id) }
 	writeRow(rowEpoch, nil, &protocol.ClusterMap{Epoch: delta.Epoch, PrunedEpoch: delta.PrunedEpoch, GenesisId: delta.GenesisId})
@@ -156,7 +146,8 @@ func writeRows(batch *pebble.Batch, delta *protocol.ClusterMap) (err error) {
 
 func readRows(reader pebble.Reader) (*protocol.ClusterMap, error) {
 	prefix := multiraft.KeyPrefix(protocol.ControlGroupID)
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: slices.Concat(prefix, []byte{0xff})})
+	end := slices.Concat(prefix, []byte{rowPrunedBucket})
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: end})
 	if err != nil {
 		return nil, err
 	}

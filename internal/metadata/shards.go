@@ -71,6 +71,7 @@ func (s *Server) newStateMachine(groupID uint32, genesis *protocol.ClusterMap) m
 	machine := shard.New(groupID, shard.Options{
 		KeyPrefix: multiraft.KeyPrefix(groupID), OnKeysChanged: state.waiters.wakeKeys,
 		CachedRowCount: cachedRowCount / s.getShardCount(genesis),
+		GetBucket:      func(bucketID uint32) *protocol.Bucket { return s.options.Router.View().Bucket(bucketID) },
 	})
 	state.machine.Store(machine)
 	return machine

@@ -827,19 +827,25 @@ func (x *Replica) GetIsLeaving() bool {
 type Bucket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Positive and never reused.
+	// Positive. It belongs to the name: a bucket that is created again keeps it, and no other name gets it.
 	Id            uint32 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	IsWriteOnce   bool   `protobuf:"varint,4,opt,name=is_write_once,json=isWriteOnce,proto3" json:"is_write_once,omitempty"`
 	CreatedUnixMs int64  `protobuf:"varint,5,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	IsDeleted     bool   `protobuf:"varint,6,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
-	// Orders SealBucket and UnsealBucket commands.
+	// Orders SealBucket and UnsealBucket commands. From Revision1 on, it voids the seals of lower generations.
 	SealGeneration uint64 `protobuf:"varint,7,opt,name=seal_generation,json=sealGeneration,proto3" json:"seal_generation,omitempty"`
-	// A deletion is sealing the shards, or unsealing them after a refusal.
+	// A deletion is sealing the shards, or, at Revision0, unsealing them after a refusal.
 	IsSealing   bool `protobuf:"varint,8,opt,name=is_sealing,json=isSealing,proto3" json:"is_sealing,omitempty"`
 	IsUnsealing bool `protobuf:"varint,9,opt,name=is_unsealing,json=isUnsealing,proto3" json:"is_unsealing,omitempty"`
 	// Identifies the CreateBucket call, so that its retry succeeds.
-	RequestId     []byte `protobuf:"bytes,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId []byte `protobuf:"bytes,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The epoch of the name's latest deletion. Read it with GetLastDeletionEpoch.
+	DeletionEpoch uint64 `protobuf:"varint,11,opt,name=deletion_epoch,json=deletionEpoch,proto3" json:"deletion_epoch,omitempty"`
+	// The epoch at which a deletion was last refused because the bucket was not empty.
+	RefusalEpoch uint64 `protobuf:"varint,12,opt,name=refusal_epoch,json=refusalEpoch,proto3" json:"refusal_epoch,omitempty"`
+	// A tombstone from before a recovery. Recovered shards may hold its objects, so the name gets a new ID.
+	IsIdRetired   bool `protobuf:"varint,13,opt,name=is_id_retired,json=isIdRetired,proto3" json:"is_id_retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -942,6 +948,27 @@ func (x *Bucket) GetRequestId() []byte {
 		return x.RequestId
 	}
 	return nil
+}
+
+func (x *Bucket) GetDeletionEpoch() uint64 {
+	if x != nil {
+		return x.DeletionEpoch
+	}
+	return 0
+}
+
+func (x *Bucket) GetRefusalEpoch() uint64 {
+	if x != nil {
+		return x.RefusalEpoch
+	}
+	return 0
+}
+
+func (x *Bucket) GetIsIdRetired() bool {
+	if x != nil {
+		return x.IsIdRetired
+	}
+	return false
 }
 
 type AccessKey struct {
@@ -1281,7 +1308,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x03 \x01(\bR\tisLeaving\"\xb7\x02\n" +
+	"is_leaving\x18\x03 \x01(\bR\tisLeaving\"\xa7\x03\n" +
 	"\x06Bucket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -1296,7 +1323,10 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\fis_unsealing\x18\t \x01(\bR\visUnsealing\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\n" +
-	" \x01(\fR\trequestId\"\xe7\x01\n" +
+	" \x01(\fR\trequestId\x12%\n" +
+	"\x0edeletion_epoch\x18\v \x01(\x04R\rdeletionEpoch\x12#\n" +
+	"\rrefusal_epoch\x18\f \x01(\x04R\frefusalEpoch\x12\"\n" +
+	"\ris_id_retired\x18\r \x01(\bR\visIdRetired\"\xe7\x01\n" +
 	"\tAccessKey\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +

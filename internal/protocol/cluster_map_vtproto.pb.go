@@ -222,6 +222,9 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.SealGeneration = m.SealGeneration
 	r.IsSealing = m.IsSealing
 	r.IsUnsealing = m.IsUnsealing
+	r.DeletionEpoch = m.DeletionEpoch
+	r.RefusalEpoch = m.RefusalEpoch
+	r.IsIdRetired = m.IsIdRetired
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -704,6 +707,15 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 		return false
 	}
 	if string(this.RequestId) != string(that.RequestId) {
+		return false
+	}
+	if this.DeletionEpoch != that.DeletionEpoch {
+		return false
+	}
+	if this.RefusalEpoch != that.RefusalEpoch {
+		return false
+	}
+	if this.IsIdRetired != that.IsIdRetired {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1423,6 +1435,26 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsIdRetired {
+		i--
+		if m.IsIdRetired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.RefusalEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusalEpoch))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.DeletionEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletionEpoch))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
 		copy(dAtA[i:], m.RequestId)
@@ -2026,6 +2058,15 @@ func (m *Bucket) SizeVT() (n int) {
 	l = len(m.RequestId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DeletionEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletionEpoch))
+	}
+	if m.RefusalEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefusalEpoch))
+	}
+	if m.IsIdRetired {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3871,6 +3912,64 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 				m.RequestId = []byte{}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletionEpoch", wireType)
+			}
+			m.DeletionEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletionEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusalEpoch", wireType)
+			}
+			m.RefusalEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusalEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIdRetired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIdRetired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -27,11 +27,13 @@ type Command struct {
 	// Set for the operations that clients may propose, and for the bucket operations.
 	BucketId uint32 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Key      string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// The leader overwrites these three before it proposes the command.
+	// The leader overwrites the fields from here to the operation before it proposes the command.
 	LeaderUnixMs int64 `protobuf:"varint,3,opt,name=leader_unix_ms,json=leaderUnixMs,proto3" json:"leader_unix_ms,omitempty"`
 	IsWriteOnce  bool  `protobuf:"varint,4,opt,name=is_write_once,json=isWriteOnce,proto3" json:"is_write_once,omitempty"`
 	// Settings.revision in the leader's map. A replica of an older release stops instead of diverging.
 	Revision uint32 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Unset if no deletion of the bucket has ever begun.
+	BucketStamp *BucketStamp `protobuf:"bytes,6,opt,name=bucket_stamp,json=bucketStamp,proto3" json:"bucket_stamp,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Commit
@@ -51,6 +53,7 @@ type Command struct {
 	//	*Command_Tick
 	//	*Command_FenceDisks
 	//	*Command_AcknowledgeDeletes
+	//	*Command_SyncBucket
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -119,6 +122,13 @@ func (x *Command) GetRevision() uint32 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Command) GetBucketStamp() *BucketStamp {
+	if x != nil {
+		return x.BucketStamp
+	}
+	return nil
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -281,6 +291,15 @@ func (x *Command) GetAcknowledgeDeletes() *AcknowledgeDeletes {
 	return nil
 }
 
+func (x *Command) GetSyncBucket() *SyncBucket {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SyncBucket); ok {
+			return x.SyncBucket
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -357,6 +376,10 @@ type Command_AcknowledgeDeletes struct {
 	AcknowledgeDeletes *AcknowledgeDeletes `protobuf:"bytes,42,opt,name=acknowledge_deletes,json=acknowledgeDeletes,proto3,oneof"`
 }
 
+type Command_SyncBucket struct {
+	SyncBucket *SyncBucket `protobuf:"bytes,45,opt,name=sync_bucket,json=syncBucket,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Operation() {}
 
 func (*Command_Delete) isCommand_Operation() {}
@@ -391,6 +414,69 @@ func (*Command_FenceDisks) isCommand_Operation() {}
 
 func (*Command_AcknowledgeDeletes) isCommand_Operation() {}
 
+func (*Command_SyncBucket) isCommand_Operation() {}
+
+// BucketStamp holds the fields of a Bucket, from the leader's map, that tell a shard how a deletion ended.
+type BucketStamp struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Epoch          uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	SealGeneration uint64                 `protobuf:"varint,2,opt,name=seal_generation,json=sealGeneration,proto3" json:"seal_generation,omitempty"`
+	DeletionEpoch  uint64                 `protobuf:"varint,3,opt,name=deletion_epoch,json=deletionEpoch,proto3" json:"deletion_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *BucketStamp) Reset() {
+	*x = BucketStamp{}
+	mi := &file_shard_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketStamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketStamp) ProtoMessage() {}
+
+func (x *BucketStamp) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketStamp.ProtoReflect.Descriptor instead.
+func (*BucketStamp) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BucketStamp) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *BucketStamp) GetSealGeneration() uint64 {
+	if x != nil {
+		return x.SealGeneration
+	}
+	return 0
+}
+
+func (x *BucketStamp) GetDeletionEpoch() uint64 {
+	if x != nil {
+		return x.DeletionEpoch
+	}
+	return 0
+}
+
 // CommandResult is the reply to a command. Over RPC, error travels as the call's error.
 type CommandResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -405,7 +491,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_shard_proto_msgTypes[1]
+	mi := &file_shard_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +503,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[1]
+	mi := &file_shard_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +516,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{1}
+	return file_shard_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CommandResult) GetError() *Error {
@@ -472,7 +558,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_shard_proto_msgTypes[2]
+	mi := &file_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +570,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[2]
+	mi := &file_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +583,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{2}
+	return file_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Commit) GetWrite() *Write {
@@ -560,7 +646,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_shard_proto_msgTypes[3]
+	mi := &file_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +658,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[3]
+	mi := &file_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +671,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{3}
+	return file_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Delete) GetWrite() *Write {
@@ -612,7 +698,7 @@ type ResolveWrite struct {
 
 func (x *ResolveWrite) Reset() {
 	*x = ResolveWrite{}
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +710,7 @@ func (x *ResolveWrite) String() string {
 func (*ResolveWrite) ProtoMessage() {}
 
 func (x *ResolveWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +723,7 @@ func (x *ResolveWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveWrite.ProtoReflect.Descriptor instead.
 func (*ResolveWrite) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{4}
+	return file_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ResolveWrite) GetWrite() *Write {
@@ -656,7 +742,7 @@ type CreateUpload struct {
 
 func (x *CreateUpload) Reset() {
 	*x = CreateUpload{}
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +754,7 @@ func (x *CreateUpload) String() string {
 func (*CreateUpload) ProtoMessage() {}
 
 func (x *CreateUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +767,7 @@ func (x *CreateUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUpload.ProtoReflect.Descriptor instead.
 func (*CreateUpload) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{5}
+	return file_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CreateUpload) GetUpload() *Upload {
@@ -703,7 +789,7 @@ type AttachAttempt struct {
 
 func (x *AttachAttempt) Reset() {
 	*x = AttachAttempt{}
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +801,7 @@ func (x *AttachAttempt) String() string {
 func (*AttachAttempt) ProtoMessage() {}
 
 func (x *AttachAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +814,7 @@ func (x *AttachAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachAttempt.ProtoReflect.Descriptor instead.
 func (*AttachAttempt) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{6}
+	return file_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AttachAttempt) GetUploadId() []byte {
@@ -763,7 +849,7 @@ type FinishPart struct {
 
 func (x *FinishPart) Reset() {
 	*x = FinishPart{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +861,7 @@ func (x *FinishPart) String() string {
 func (*FinishPart) ProtoMessage() {}
 
 func (x *FinishPart) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +874,7 @@ func (x *FinishPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishPart.ProtoReflect.Descriptor instead.
 func (*FinishPart) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FinishPart) GetUploadId() []byte {
@@ -816,7 +902,7 @@ type RenewUpload struct {
 
 func (x *RenewUpload) Reset() {
 	*x = RenewUpload{}
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +914,7 @@ func (x *RenewUpload) String() string {
 func (*RenewUpload) ProtoMessage() {}
 
 func (x *RenewUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +927,7 @@ func (x *RenewUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewUpload.ProtoReflect.Descriptor instead.
 func (*RenewUpload) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{8}
+	return file_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RenewUpload) GetUploadId() []byte {
@@ -867,7 +953,7 @@ type AbortUpload struct {
 
 func (x *AbortUpload) Reset() {
 	*x = AbortUpload{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +965,7 @@ func (x *AbortUpload) String() string {
 func (*AbortUpload) ProtoMessage() {}
 
 func (x *AbortUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +978,7 @@ func (x *AbortUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUpload.ProtoReflect.Descriptor instead.
 func (*AbortUpload) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AbortUpload) GetUploadId() []byte {
@@ -915,7 +1001,7 @@ type SetTags struct {
 
 func (x *SetTags) Reset() {
 	*x = SetTags{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1013,7 @@ func (x *SetTags) String() string {
 func (*SetTags) ProtoMessage() {}
 
 func (x *SetTags) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1026,7 @@ func (x *SetTags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTags.ProtoReflect.Descriptor instead.
 func (*SetTags) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetTags) GetVersion() uint64 {
@@ -967,17 +1053,20 @@ func (x *SetTags) GetTagsRevision() uint64 {
 // ExtendRead restarts the read lease of a version that is not queued for deletion, and
 // returns the present locations of a range of it.
 type ExtendRead struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint64                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Offset  uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length  uint64                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	// The leader sets it to the epoch of the caller's access key. A key that is newer than a deletion
+	// of the bucket cannot read the versions from before it.
+	AccessKeyEpoch uint64 `protobuf:"varint,4,opt,name=access_key_epoch,json=accessKeyEpoch,proto3" json:"access_key_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExtendRead) Reset() {
 	*x = ExtendRead{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1078,7 @@ func (x *ExtendRead) String() string {
 func (*ExtendRead) ProtoMessage() {}
 
 func (x *ExtendRead) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1091,7 @@ func (x *ExtendRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendRead.ProtoReflect.Descriptor instead.
 func (*ExtendRead) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExtendRead) GetVersion() uint64 {
@@ -1026,6 +1115,13 @@ func (x *ExtendRead) GetLength() uint64 {
 	return 0
 }
 
+func (x *ExtendRead) GetAccessKeyEpoch() uint64 {
+	if x != nil {
+		return x.AccessKeyEpoch
+	}
+	return 0
+}
+
 // AbortAttempts aborts each attempt that has not been accepted.
 type AbortAttempts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1036,7 +1132,7 @@ type AbortAttempts struct {
 
 func (x *AbortAttempts) Reset() {
 	*x = AbortAttempts{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1144,7 @@ func (x *AbortAttempts) String() string {
 func (*AbortAttempts) ProtoMessage() {}
 
 func (x *AbortAttempts) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1157,7 @@ func (x *AbortAttempts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortAttempts.ProtoReflect.Descriptor instead.
 func (*AbortAttempts) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AbortAttempts) GetAttemptIds() [][]byte {
@@ -1085,7 +1181,7 @@ type ReplaceFragments struct {
 
 func (x *ReplaceFragments) Reset() {
 	*x = ReplaceFragments{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1193,7 @@ func (x *ReplaceFragments) String() string {
 func (*ReplaceFragments) ProtoMessage() {}
 
 func (x *ReplaceFragments) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1206,7 @@ func (x *ReplaceFragments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceFragments.ProtoReflect.Descriptor instead.
 func (*ReplaceFragments) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplaceFragments) GetExpected() *Stripe {
@@ -1143,15 +1239,17 @@ func (x *ReplaceFragments) GetDiskIds() []uint32 {
 
 // SealBucket fails with BUCKET_NOT_EMPTY if the shard holds an object of the bucket.
 type SealBucket struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// If set, the shard only checks that it holds no object. Needs Revision1.
+	IsProbe       bool `protobuf:"varint,2,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SealBucket) Reset() {
 	*x = SealBucket{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1261,7 @@ func (x *SealBucket) String() string {
 func (*SealBucket) ProtoMessage() {}
 
 func (x *SealBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1274,7 @@ func (x *SealBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealBucket.ProtoReflect.Descriptor instead.
 func (*SealBucket) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SealBucket) GetGeneration() uint64 {
@@ -1184,6 +1282,50 @@ func (x *SealBucket) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *SealBucket) GetIsProbe() bool {
+	if x != nil {
+		return x.IsProbe
+	}
+	return false
+}
+
+// SyncBucket delivers its command's bucket_stamp and does nothing else. Needs Revision1.
+type SyncBucket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncBucket) Reset() {
+	*x = SyncBucket{}
+	mi := &file_shard_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncBucket) ProtoMessage() {}
+
+func (x *SyncBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncBucket.ProtoReflect.Descriptor instead.
+func (*SyncBucket) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 type UnsealBucket struct {
@@ -1195,7 +1337,7 @@ type UnsealBucket struct {
 
 func (x *UnsealBucket) Reset() {
 	*x = UnsealBucket{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1349,7 @@ func (x *UnsealBucket) String() string {
 func (*UnsealBucket) ProtoMessage() {}
 
 func (x *UnsealBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1362,7 @@ func (x *UnsealBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsealBucket.ProtoReflect.Descriptor instead.
 func (*UnsealBucket) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UnsealBucket) GetGeneration() uint64 {
@@ -1246,7 +1388,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1400,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1413,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Tick) GetPreviousIndex() uint64 {
@@ -1328,7 +1470,7 @@ type FenceDisks struct {
 
 func (x *FenceDisks) Reset() {
 	*x = FenceDisks{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1482,7 @@ func (x *FenceDisks) String() string {
 func (*FenceDisks) ProtoMessage() {}
 
 func (x *FenceDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1495,7 @@ func (x *FenceDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceDisks.ProtoReflect.Descriptor instead.
 func (*FenceDisks) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FenceDisks) GetDrainingDiskIds() []uint32 {
@@ -1381,7 +1523,7 @@ type AcknowledgeDeletes struct {
 
 func (x *AcknowledgeDeletes) Reset() {
 	*x = AcknowledgeDeletes{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1535,7 @@ func (x *AcknowledgeDeletes) String() string {
 func (*AcknowledgeDeletes) ProtoMessage() {}
 
 func (x *AcknowledgeDeletes) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1548,7 @@ func (x *AcknowledgeDeletes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeDeletes.ProtoReflect.Descriptor instead.
 func (*AcknowledgeDeletes) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AcknowledgeDeletes) GetDiskIds() []uint32 {
@@ -1446,7 +1588,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1600,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1613,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LookupRequest) GetBucketId() uint32 {
@@ -1546,7 +1688,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1700,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1713,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LookupResponse) GetObject() *Object {
@@ -1613,13 +1755,14 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\"\x81\t\n" +
+	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\"\xf2\t\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
 	"\x0eleader_unix_ms\x18\x03 \x01(\x03R\fleaderUnixMs\x12\"\n" +
 	"\ris_write_once\x18\x04 \x01(\bR\visWriteOnce\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\rR\brevision\x12)\n" +
+	"\brevision\x18\x05 \x01(\rR\brevision\x127\n" +
+	"\fbucket_stamp\x18\x06 \x01(\v2\x14.cpstore.BucketStampR\vbucketStamp\x12)\n" +
 	"\x06commit\x18\n" +
 	" \x01(\v2\x0f.cpstore.CommitH\x00R\x06commit\x12)\n" +
 	"\x06delete\x18\v \x01(\v2\x0f.cpstore.DeleteH\x00R\x06delete\x12<\n" +
@@ -1641,8 +1784,14 @@ const file_shard_proto_rawDesc = "" +
 	"\x04tick\x18( \x01(\v2\r.cpstore.TickH\x00R\x04tick\x126\n" +
 	"\vfence_disks\x18) \x01(\v2\x13.cpstore.FenceDisksH\x00R\n" +
 	"fenceDisks\x12N\n" +
-	"\x13acknowledge_deletes\x18* \x01(\v2\x1b.cpstore.AcknowledgeDeletesH\x00R\x12acknowledgeDeletesB\v\n" +
-	"\toperation\"\x92\x01\n" +
+	"\x13acknowledge_deletes\x18* \x01(\v2\x1b.cpstore.AcknowledgeDeletesH\x00R\x12acknowledgeDeletes\x126\n" +
+	"\vsync_bucket\x18- \x01(\v2\x13.cpstore.SyncBucketH\x00R\n" +
+	"syncBucketB\v\n" +
+	"\toperation\"s\n" +
+	"\vBucketStamp\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
+	"\x0fseal_generation\x18\x02 \x01(\x04R\x0esealGeneration\x12%\n" +
+	"\x0edeletion_epoch\x18\x03 \x01(\x04R\rdeletionEpoch\"\x92\x01\n" +
 	"\rCommandResult\x12$\n" +
 	"\x05error\x18\x01 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x10.cpstore.OutcomeR\aoutcome\x12/\n" +
@@ -1679,12 +1828,13 @@ const file_shard_proto_rawDesc = "" +
 	"\aSetTags\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04tags\x18\x02 \x01(\fR\x04tags\x12#\n" +
-	"\rtags_revision\x18\x03 \x01(\x04R\ftagsRevision\"V\n" +
+	"\rtags_revision\x18\x03 \x01(\x04R\ftagsRevision\"\x80\x01\n" +
 	"\n" +
 	"ExtendRead\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\x04R\x06length\"0\n" +
+	"\x06length\x18\x03 \x01(\x04R\x06length\x12(\n" +
+	"\x10access_key_epoch\x18\x04 \x01(\x04R\x0eaccessKeyEpoch\"0\n" +
 	"\rAbortAttempts\x12\x1f\n" +
 	"\vattempt_ids\x18\x01 \x03(\fR\n" +
 	"attemptIds\"\xa4\x01\n" +
@@ -1693,12 +1843,15 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"attempt_id\x18\x02 \x01(\fR\tattemptId\x12)\n" +
 	"\x10fragment_indexes\x18\x03 \x03(\rR\x0ffragmentIndexes\x12\x19\n" +
-	"\bdisk_ids\x18\x04 \x03(\rR\adiskIds\",\n" +
+	"\bdisk_ids\x18\x04 \x03(\rR\adiskIds\"G\n" +
 	"\n" +
 	"SealBucket\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\".\n" +
+	"generation\x12\x19\n" +
+	"\bis_probe\x18\x02 \x01(\bR\aisProbe\"\f\n" +
+	"\n" +
+	"SyncBucket\".\n" +
 	"\fUnsealBucket\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1747,79 +1900,83 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_shard_proto_goTypes = []any{
 	(*Command)(nil),            // 0: cpstore.Command
-	(*CommandResult)(nil),      // 1: cpstore.CommandResult
-	(*Commit)(nil),             // 2: cpstore.Commit
-	(*Delete)(nil),             // 3: cpstore.Delete
-	(*ResolveWrite)(nil),       // 4: cpstore.ResolveWrite
-	(*CreateUpload)(nil),       // 5: cpstore.CreateUpload
-	(*AttachAttempt)(nil),      // 6: cpstore.AttachAttempt
-	(*FinishPart)(nil),         // 7: cpstore.FinishPart
-	(*RenewUpload)(nil),        // 8: cpstore.RenewUpload
-	(*AbortUpload)(nil),        // 9: cpstore.AbortUpload
-	(*SetTags)(nil),            // 10: cpstore.SetTags
-	(*ExtendRead)(nil),         // 11: cpstore.ExtendRead
-	(*AbortAttempts)(nil),      // 12: cpstore.AbortAttempts
-	(*ReplaceFragments)(nil),   // 13: cpstore.ReplaceFragments
-	(*SealBucket)(nil),         // 14: cpstore.SealBucket
-	(*UnsealBucket)(nil),       // 15: cpstore.UnsealBucket
-	(*Tick)(nil),               // 16: cpstore.Tick
-	(*FenceDisks)(nil),         // 17: cpstore.FenceDisks
-	(*AcknowledgeDeletes)(nil), // 18: cpstore.AcknowledgeDeletes
-	(*LookupRequest)(nil),      // 19: cpstore.LookupRequest
-	(*LookupResponse)(nil),     // 20: cpstore.LookupResponse
-	(*Error)(nil),              // 21: cpstore.Error
-	(*Outcome)(nil),            // 22: cpstore.Outcome
-	(*Write)(nil),              // 23: cpstore.Write
-	(*Condition)(nil),          // 24: cpstore.Condition
-	(*Object)(nil),             // 25: cpstore.Object
-	(*Stripe)(nil),             // 26: cpstore.Stripe
-	(*Part)(nil),               // 27: cpstore.Part
-	(*Upload)(nil),             // 28: cpstore.Upload
+	(*BucketStamp)(nil),        // 1: cpstore.BucketStamp
+	(*CommandResult)(nil),      // 2: cpstore.CommandResult
+	(*Commit)(nil),             // 3: cpstore.Commit
+	(*Delete)(nil),             // 4: cpstore.Delete
+	(*ResolveWrite)(nil),       // 5: cpstore.ResolveWrite
+	(*CreateUpload)(nil),       // 6: cpstore.CreateUpload
+	(*AttachAttempt)(nil),      // 7: cpstore.AttachAttempt
+	(*FinishPart)(nil),         // 8: cpstore.FinishPart
+	(*RenewUpload)(nil),        // 9: cpstore.RenewUpload
+	(*AbortUpload)(nil),        // 10: cpstore.AbortUpload
+	(*SetTags)(nil),            // 11: cpstore.SetTags
+	(*ExtendRead)(nil),         // 12: cpstore.ExtendRead
+	(*AbortAttempts)(nil),      // 13: cpstore.AbortAttempts
+	(*ReplaceFragments)(nil),   // 14: cpstore.ReplaceFragments
+	(*SealBucket)(nil),         // 15: cpstore.SealBucket
+	(*SyncBucket)(nil),         // 16: cpstore.SyncBucket
+	(*UnsealBucket)(nil),       // 17: cpstore.UnsealBucket
+	(*Tick)(nil),               // 18: cpstore.Tick
+	(*FenceDisks)(nil),         // 19: cpstore.FenceDisks
+	(*AcknowledgeDeletes)(nil), // 20: cpstore.AcknowledgeDeletes
+	(*LookupRequest)(nil),      // 21: cpstore.LookupRequest
+	(*LookupResponse)(nil),     // 22: cpstore.LookupResponse
+	(*Error)(nil),              // 23: cpstore.Error
+	(*Outcome)(nil),            // 24: cpstore.Outcome
+	(*Write)(nil),              // 25: cpstore.Write
+	(*Condition)(nil),          // 26: cpstore.Condition
+	(*Object)(nil),             // 27: cpstore.Object
+	(*Stripe)(nil),             // 28: cpstore.Stripe
+	(*Part)(nil),               // 29: cpstore.Part
+	(*Upload)(nil),             // 30: cpstore.Upload
 }
 var file_shard_proto_depIdxs = []int32{
-	2,  // 0: cpstore.Command.commit:type_name -> cpstore.Commit
-	3,  // 1: cpstore.Command.delete:type_name -> cpstore.Delete
-	4,  // 2: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
-	5,  // 3: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
-	6,  // 4: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
-	7,  // 5: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
-	8,  // 6: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
-	9,  // 7: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
-	10, // 8: cpstore.Command.set_tags:type_name -> cpstore.SetTags
-	11, // 9: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
-	12, // 10: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
-	13, // 11: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
-	14, // 12: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
-	15, // 13: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
-	16, // 14: cpstore.Command.tick:type_name -> cpstore.Tick
-	17, // 15: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
-	18, // 16: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
-	21, // 17: cpstore.CommandResult.error:type_name -> cpstore.Error
-	22, // 18: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	20, // 19: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
-	23, // 20: cpstore.Commit.write:type_name -> cpstore.Write
-	24, // 21: cpstore.Commit.condition:type_name -> cpstore.Condition
-	25, // 22: cpstore.Commit.object:type_name -> cpstore.Object
-	26, // 23: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	27, // 24: cpstore.Commit.parts:type_name -> cpstore.Part
-	23, // 25: cpstore.Delete.write:type_name -> cpstore.Write
-	24, // 26: cpstore.Delete.condition:type_name -> cpstore.Condition
-	23, // 27: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	28, // 28: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	26, // 29: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	27, // 30: cpstore.FinishPart.part:type_name -> cpstore.Part
-	26, // 31: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	25, // 32: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	26, // 33: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	27, // 34: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	1,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
+	3,  // 1: cpstore.Command.commit:type_name -> cpstore.Commit
+	4,  // 2: cpstore.Command.delete:type_name -> cpstore.Delete
+	5,  // 3: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
+	6,  // 4: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
+	7,  // 5: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
+	8,  // 6: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
+	9,  // 7: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
+	10, // 8: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
+	11, // 9: cpstore.Command.set_tags:type_name -> cpstore.SetTags
+	12, // 10: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
+	13, // 11: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
+	14, // 12: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
+	15, // 13: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
+	17, // 14: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
+	18, // 15: cpstore.Command.tick:type_name -> cpstore.Tick
+	19, // 16: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
+	20, // 17: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
+	16, // 18: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
+	23, // 19: cpstore.CommandResult.error:type_name -> cpstore.Error
+	24, // 20: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	22, // 21: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	25, // 22: cpstore.Commit.write:type_name -> cpstore.Write
+	26, // 23: cpstore.Commit.condition:type_name -> cpstore.Condition
+	27, // 24: cpstore.Commit.object:type_name -> cpstore.Object
+	28, // 25: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	29, // 26: cpstore.Commit.parts:type_name -> cpstore.Part
+	25, // 27: cpstore.Delete.write:type_name -> cpstore.Write
+	26, // 28: cpstore.Delete.condition:type_name -> cpstore.Condition
+	25, // 29: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	30, // 30: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	28, // 31: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	29, // 32: cpstore.FinishPart.part:type_name -> cpstore.Part
+	28, // 33: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	27, // 34: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	28, // 35: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	29, // 36: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -1847,6 +2004,7 @@ func file_shard_proto_init() {
 		(*Command_Tick)(nil),
 		(*Command_FenceDisks)(nil),
 		(*Command_AcknowledgeDeletes)(nil),
+		(*Command_SyncBucket)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1854,7 +2012,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/shard/row"
@@ -51,7 +52,7 @@ func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
 
 // checkContent fences a commit. For an upload it returns the parts to install.
 func (t *transaction) checkContent(commit *protocol.Commit) (*completion, *protocol.Error) {
-	if err := t.stats.checkBucket(t.command.BucketId); err != nil {
+	if err := t.checkBucket(); err != nil {
 		return nil, err
 	}
 	if commit.Stripe != nil {
@@ -104,7 +105,7 @@ func (t *transaction) applyDelete(deletion *protocol.Delete) *protocol.Error {
 	if isDecided, err := t.replayOutcome(write, fingerprint); isDecided || err != nil {
 		return err
 	}
-	if err := t.stats.checkBucket(t.command.BucketId); err != nil {
+	if err := t.checkBucket(); err != nil {
 		return err
 	}
 	previous := t.getVersion(t.command.BucketId, t.command.Key)
@@ -153,7 +154,7 @@ func (t *transaction) newCommittedOutcome(previous *row.Version) *protocol.Outco
 func (t *transaction) applySetTags(request *protocol.SetTags) *protocol.Error {
 	version := t.getVersion(t.command.BucketId, t.command.Key)
 	if version == nil {
-		return t.stats.newAbsentKeyError(t.command.BucketId, t.command.Key)
+		return cmp.Or(t.checkBucket(), newAbsentKeyError(t.command.Key))
 	}
 	if version.Object.Version == request.Version {
 		if version.TagsRevision == request.TagsRevision {

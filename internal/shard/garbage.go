@@ -47,6 +47,9 @@ func (t *transaction) retireVersion(version *row.Version) {
 }
 
 func (t *transaction) applyExtendRead(extend *protocol.ExtendRead) *protocol.Error {
+	if err := t.checkReadAccess(extend); err != nil {
+		return err
+	}
 	version := t.getVersion(t.command.BucketId, t.command.Key)
 	if version == nil || version.Object.Version != extend.Version {
 		if version = t.takeRetiredVersion(extend.Version); version == nil {

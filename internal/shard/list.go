@@ -22,7 +22,7 @@ type ObjectIterator struct {
 // NewObjectIterator returns an iterator over the keys that begin with prefix.
 func (s *Shard) NewObjectIterator(db *pebble.DB, bucketID uint32, prefix string) (*ObjectIterator, error) {
 	i := &ObjectIterator{reader: reader{keyspace: s.keyPrefix, source: db}, bucket: s.keyPrefix.makeVersionKey(bucketID, "")}
-	if err := s.GetStats().checkBucket(bucketID); err != nil {
+	if _, err := s.checkQueriedBucket(bucketID); err != nil {
 		return nil, err
 	}
 	start := i.makeVersionKey(bucketID, prefix)
@@ -60,7 +60,8 @@ func (i *ObjectIterator) Close() error { return cmp.Or(i.err, i.iterator.Close()
 // It ignores shard_ids.
 func (s *Shard) ListUploads(db *pebble.DB, request *protocol.ListUploadsRequest) (*protocol.ListUploadsResponse, error) {
 	return runQuery(s, db, func(r *reader) (*protocol.ListUploadsResponse, error) {
-		if err := s.GetStats().checkBucket(request.BucketId); err != nil {
+		deletionIndex, err := s.checkQueriedBucket(request.BucketId)
+		if err != nil {
 			return nil, err
 		}
 		prefix := r.makeKey(tableUploads).addUint32(request.BucketId).addEscaped(request.Prefix)
@@ -71,7 +72,7 @@ func (s *Shard) ListUploads(db *pebble.DB, request *protocol.ListUploadsRequest)
 		response := &protocol.ListUploadsResponse{}
 		for key, value := range r.scanRange(start, prefix.computeEnd()) {
 			upload := &row.Upload{}
-			if !r.decodeRow(key, value, upload) || !upload.Upload.IsMultipart {
+			if !r.decodeRow(key, value, upload) || !upload.Upload.IsMultipart || (upload.ContentId < deletionIndex) {
 				continue
 			}
 			if response.IsTruncated = len(response.Uploads) == int(min(request.Limit, protocol.MaxListEntries)); response.IsTruncated {
@@ -87,11 +88,12 @@ func (s *Shard) ListUploads(db *pebble.DB, request *protocol.ListUploadsRequest)
 // ListParts returns an open upload and a page of its finished parts.
 func (s *Shard) ListParts(db *pebble.DB, request *protocol.ListPartsRequest) (*protocol.ListPartsResponse, error) {
 	return runSnapshotQuery(s, db, func(r *reader) (*protocol.ListPartsResponse, error) {
-		if err := s.GetStats().checkBucket(request.BucketId); err != nil {
+		deletionIndex, err := s.checkQueriedBucket(request.BucketId)
+		if err != nil {
 			return nil, err
 		}
 		upload := r.getUpload(request.BucketId, request.Key, request.UploadId)
-		if upload == nil {
+		if (upload == nil) || (upload.ContentId < deletionIndex) {
 			return nil, newUploadNotFoundError(request.UploadId)
 		}
 		response := &protocol.ListPartsResponse{Upload: upload.Upload}

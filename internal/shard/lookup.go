@@ -37,7 +37,10 @@ func (s *Shard) lookUpKey(r *reader, request *protocol.LookupRequest, isSnapshot
 	case r.err != nil:
 		return nil, r.err
 	case version == nil:
-		return nil, s.GetStats().newAbsentKeyError(request.BucketId, request.Key)
+		if _, err := s.checkQueriedBucket(request.BucketId); err != nil {
+			return nil, err
+		}
+		return nil, newAbsentKeyError(request.Key)
 	case !isSnapshot && version.ContentId != 0 && (request.Length > 0 || request.IncludeParts):
 		return nil, nil
 	}
@@ -50,6 +53,10 @@ func (s *Shard) lookUpKey(r *reader, request *protocol.LookupRequest, isSnapshot
 		}
 	}
 	return response, nil
+}
+
+func newAbsentKeyError(key string) *protocol.Error {
+	return protocol.Errorf(protocol.Code_NOT_FOUND, "key %q does not exist", key)
 }
 
 func (r *reader) readRange(version *row.Version, offset, length uint64) *protocol.LookupResponse {

@@ -32,6 +32,8 @@ type modelUpload struct {
 	key   string
 	id    []byte
 	parts []*protocol.Part
+	// isDead means that the upload was open when its bucket was deleted.
+	isDead bool
 }
 
 // model plays clients, storage servers and a network that loses, delays and
@@ -78,6 +80,12 @@ func (m *model) deliverCommand(command *protocol.Command) {
 	require.NotEqual(m.t, protocol.Code_INVALID_ARGUMENT, result.Error.GetCode(), result.Error.GetMessage())
 	if attach := command.GetAttachAttempt(); attach != nil && result.Error == nil {
 		m.attached[fmt.Sprintf("%x %d", attach.PartId, attach.Stripe.Offset)] = attach.Stripe.AttemptId
+	}
+	for _, upload := range m.uploads {
+		isAttached := bytes.Equal(upload.id, command.GetAttachAttempt().GetUploadId()) && (result.Error == nil)
+		isCommitted := bytes.Equal(upload.id, command.GetCommit().GetUploadId()) &&
+			(result.Outcome.GetVersion() == m.index)
+		require.False(m.t, upload.isDead && (isAttached || isCommitted), "upload %x outlived its bucket", upload.id)
 	}
 	if result.Outcome != nil {
 		m.checkOutcome(command, result.Outcome)
@@ -176,6 +184,32 @@ func (m *model) sendReplacement() {
 	m.sendCommand(newCommand("", replace))
 }
 
+// advanceBucketLifecycle takes the control group's next step: seal, decide or create again.
+func (m *model) advanceBucketLifecycle() {
+	switch {
+	case m.revision == protocol.Revision0:
+		m.rapidT.Skip("a bucket ID is not reused")
+	case m.bucket.GetIsDeleted(), m.bucket.GetIsSealing() && rapid.Bool().Draw(m.rapidT, "isRefused"):
+		m.reopenBucket()
+	case m.bucket.GetIsSealing():
+		require.Empty(m.t, m.objects)
+		m.markBucketDeleted()
+		rows := reader{keyspace: testPrefix, source: m.db}
+		for _, upload := range m.uploads {
+			upload.isDead = upload.isDead || (rows.getUpload(testBucketID, upload.key, upload.id) != nil)
+		}
+	default:
+		m.deleteAllKeys()
+		m.sent = append(m.sent, m.sealBucket())
+	}
+}
+
+func (m *model) deleteAllKeys() {
+	for _, key := range modelKeys {
+		m.deliverCommand(m.newDelete(key))
+	}
+}
+
 func (m *model) requireObject(expected modelObject, response *protocol.LookupResponse) []fragmentCopy {
 	require.Equal(m.t, expected.version, response.GetObject().GetVersion())
 	isSameAttempt := func(id []byte, stripe *protocol.Stripe) bool { return bytes.Equal(id, stripe.AttemptId) }
@@ -209,6 +243,11 @@ func (m *model) checkInvariants() {
 		}
 	}
 	for _, key := range modelKeys {
+		if m.bucket.GetIsSealing() || m.bucket.GetIsDeleted() {
+			_, err := m.shard.Lookup(m.db, &protocol.LookupRequest{BucketId: testBucketID, Key: key})
+			require.Equal(m.t, protocol.Code_STALE_MAP, protocol.GetCode(err))
+			continue
+		}
 		copies := m.requireObject(m.objects[key], m.lookUpRange(key, 0, wholeObject))
 		if object, exists := m.objects[key]; exists {
 			m.reads = slices.DeleteFunc(m.reads, func(read *modelRead) bool {
@@ -237,6 +276,8 @@ func (m *model) listActions() map[string]func() {
 		"complete":   func() { m.sendCompletion(drawElement(m, "upload", m.uploads)) },
 		"extendRead": func() { m.extendRead(drawElement(m, "read", m.reads)) },
 		"collect":    func() { m.receiveDeletes(m.drainDeletes()) },
+		"upgrade":    func() { m.revision = protocol.LatestRevision },
+		"bucket":     m.advanceBucketLifecycle,
 		"tick": func() {
 			m.advanceTime(drawElement(m, "duration", []uint64{testRetentionMs, testLeaseMs, 3000, 1000, 10}))
 		},
@@ -259,8 +300,9 @@ func (m *model) listActions() map[string]func() {
 
 func TestShardAgreesWithModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
+		revision := protocol.LatestRevision - rapid.Uint32Max(protocol.LatestRevision).Draw(t, "revisionLag")
 		m := &model{
-			replica: newReplica(t), follower: newReplica(t), rapidT: t,
+			replica: newReplicaAtRevision(t, revision), follower: newReplicaAtRevision(t, revision), rapidT: t,
 			objects: map[string]modelObject{}, outcomes: map[string]*protocol.Outcome{}, attached: map[string][]byte{},
 			verdicts: map[fragmentCopy]protocol.Verdict{}, undeleted: map[fragmentCopy]bool{},
 		}
@@ -280,9 +322,8 @@ func TestShardAgreesWithModel(t *testing.T) {
 		require.Equal(t, m.dumpRows(), m.follower.dumpRows())
 
 		m.onApply = nil
-		for _, key := range modelKeys {
-			m.deliverCommand(m.newDelete(key))
-		}
+		m.reopenBucket()
+		m.deleteAllKeys()
 		m.receiveDeletes(m.requireNoLeak())
 		require.Empty(t, m.undeleted, "confirmed fragments that no delete names")
 		m.checkInvariants()

@@ -110,12 +110,20 @@ func (t *transaction) expireOutcomes() {
 func (t *transaction) applyResolveWrite(resolve *protocol.ResolveWrite) *protocol.Error {
 	write := t.locateWrite(t.command.BucketId, t.command.Key, resolve.Write)
 	recorded, err := t.findOutcome(write)
+	if err != nil {
+		return err
+	}
 	if recorded != nil {
 		t.result.Outcome = recorded.Outcome
-	} else if err == nil {
-		t.recordOutcome(write, 0, &protocol.Outcome{Kind: protocol.OutcomeKind_OUTCOME_KIND_ABORTED})
+		return nil
 	}
-	return err
+	if t.getRevision() >= protocol.Revision1 {
+		if err := t.checkBucket(); err != nil {
+			return err
+		}
+	}
+	t.recordOutcome(write, 0, &protocol.Outcome{Kind: protocol.OutcomeKind_OUTCOME_KIND_ABORTED})
+	return nil
 }
 
 // GetOutcome returns a write's recorded outcome, or one of kind UNRECORDED. It does not fence the write.
@@ -126,8 +134,14 @@ func (s *Shard) GetOutcome(db *pebble.DB, request *protocol.GetOutcomeRequest) (
 	return runQuery(s, db, func(r *reader) (*protocol.Outcome, error) {
 		write := r.locateWrite(request.BucketId, request.Key, request.Write)
 		recorded := &row.Outcome{Outcome: &protocol.Outcome{}}
-		if !r.getRow(write.key, recorded) && write.issuedUnixMs < s.GetStats().HorizonUnixMs {
+		if r.getRow(write.key, recorded) {
+			return recorded.Outcome, nil
+		}
+		if write.issuedUnixMs < s.GetStats().HorizonUnixMs {
 			return nil, newWriteExpiredError(write)
+		}
+		if _, err := s.checkQueriedBucket(request.BucketId); err != nil {
+			return nil, err
 		}
 		return recorded.Outcome, nil
 	})

@@ -58,6 +58,9 @@ type replica struct {
 	isWriteOnce    bool
 	idCount        uint64
 	cachedRowCount int
+	// revision and bucket stand for the leader's map. bucket is nil until a deletion begins.
+	revision uint32
+	bucket   *protocol.Bucket
 	// onApply observes each entry with its result.
 	onApply func(data []byte, result *protocol.CommandResult)
 }
@@ -81,18 +84,23 @@ func openDatabase(t testingT, memTableBytes uint64) *pebble.DB {
 // newIdleReplica returns a replica that has applied no tick.
 func newIdleReplica(t testingT) *replica {
 	r := &replica{t: t, db: openDatabase(t, 4<<20), nowUnixMs: testStartUnixMs, cachedRowCount: 16}
+	r.revision = protocol.LatestRevision
 	r.reload()
 	return r
 }
 
-func newReplica(t testingT) *replica {
+func newReplica(t testingT) *replica { return newReplicaAtRevision(t, protocol.LatestRevision) }
+
+func newReplicaAtRevision(t testingT, revision uint32) *replica {
 	r := newIdleReplica(t)
+	r.revision = revision
 	r.applyTick(0)
 	return r
 }
 
 func (r *replica) reload() {
-	r.shard = New(0, Options{KeyPrefix: testPrefix, CachedRowCount: r.cachedRowCount})
+	getBucket := func(uint32) *protocol.Bucket { return r.bucket }
+	r.shard = New(0, Options{KeyPrefix: testPrefix, CachedRowCount: r.cachedRowCount, GetBucket: getBucket})
 	require.NoError(r.t, r.shard.Load(r.db))
 }
 
@@ -113,6 +121,8 @@ func (r *replica) applyEntries(entries ...[]byte) []*protocol.CommandResult {
 
 func (r *replica) encodeCommand(command *protocol.Command) []byte {
 	command.LeaderUnixMs, command.IsWriteOnce = r.nowUnixMs+r.leaderSkewMs, r.isWriteOnce
+	command.Revision = r.revision
+	command.BucketStamp = r.bucket.NewStamp()
 	data, err := command.MarshalVT()
 	require.NoError(r.t, err)
 	return data

@@ -33,6 +33,9 @@ type Options struct {
 	CachedRowCount int
 	// OnKeysChanged, if set, is called from Publish. It must neither block nor retain the slice.
 	OnKeysChanged func([]ChangedKey)
+	// GetBucket returns a bucket's record in the server's map, or nil. Queries about a bucket require it;
+	// Apply never calls it.
+	GetBucket func(bucketID uint32) *protocol.Bucket
 }
 
 // Stats is the state of a shard at its last Publish. Its maps are read-only.
@@ -52,7 +55,9 @@ type Stats struct {
 	// FencedDisks maps a disk ID to STATE_DRAINING or STATE_REMOVED.
 	FencedDisks map[uint32]protocol.State
 
-	sealedBuckets map[uint32]bool
+	// sealStates omits zero values, and undecidedSeals is its subset with isUndecided.
+	sealStates     map[uint32]sealState
+	undecidedSeals map[uint32]sealState
 }
 
 // Shard implements multiraft.StateMachine. Load, Apply and Publish must not run
@@ -62,6 +67,7 @@ type Shard struct {
 	id             uint32
 	keyPrefix      keyspace
 	onKeysChanged  func([]ChangedKey)
+	getBucket      func(bucketID uint32) *protocol.Bucket
 	cachedRowCount int
 	published      atomic.Pointer[Stats]
 	rows           atomic.Pointer[rowCache]
@@ -69,7 +75,7 @@ type Shard struct {
 	// The remaining fields cache rows, and include entries that are not yet published.
 	state   *row.State
 	buckets map[uint32]*row.Bucket
-	// stats shares FencedDisks and sealedBuckets with published, so they are copied before a change.
+	// stats shares FencedDisks and the seal states with published, so they are copied before a change.
 	stats                  Stats
 	deleteQueues           map[uint32]DeleteQueue
 	hasDeleteQueuesChanged bool
@@ -83,7 +89,10 @@ type Shard struct {
 
 // New returns a shard that is ready for Load.
 func New(groupID uint32, options Options) *Shard {
-	s := &Shard{id: groupID, keyPrefix: options.KeyPrefix, onKeysChanged: options.OnKeysChanged, cachedRowCount: options.CachedRowCount}
+	s := &Shard{
+		id: groupID, keyPrefix: options.KeyPrefix, cachedRowCount: options.CachedRowCount,
+		onKeysChanged: options.OnKeysChanged, getBucket: options.GetBucket,
+	}
 	s.published.Store(&Stats{})
 	s.rows.Store(newRowCache(0))
 	return s
@@ -158,6 +167,7 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 	} else {
 		t.raiseRevision()
 		t.command.LeaderUnixMs = min(max(t.command.LeaderUnixMs, 0), maxUnixMs)
+		t.applyBucketStamp()
 		t.result.Error = t.dispatchCommand()
 		t.flushDeletes()
 	}
@@ -202,7 +212,7 @@ func (t *transaction) dispatchCommand() *protocol.Error {
 	case *protocol.Command_ReplaceFragments:
 		return t.applyReplaceFragments(operation.ReplaceFragments)
 	case *protocol.Command_SealBucket:
-		return t.applySealBucket(operation.SealBucket.Generation)
+		return t.applySealBucket(operation.SealBucket)
 	case *protocol.Command_UnsealBucket:
 		t.applyUnsealBucket(operation.UnsealBucket.Generation)
 	case *protocol.Command_AbortAttempts:

@@ -93,10 +93,7 @@ func TestCommandCannotAffectAttemptOfAnotherKey(t *testing.T) {
 }
 
 func TestSealOrdersGenerationsAndAbortsUploads(t *testing.T) {
-	r := newReplica(t)
-	newSeal := func(generation uint64) *protocol.Command {
-		return newCommand("", &protocol.SealBucket{Generation: generation})
-	}
+	r := newReplicaAtRevision(t, protocol.Revision0)
 	unseal, put := newCommand("", &protocol.UnsealBucket{Generation: 1}), r.newPut("key")
 	_, stripes := r.uploadPart(r.createUpload("key", true), 1, 1)
 	r.requireOutcome(kindCommitted, put)
@@ -256,10 +253,10 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 }
 
 func TestRevisionNeverDecreases(t *testing.T) {
-	r := newReplica(t)
-	newer, older := r.newPut("a"), r.newPut("b")
-	newer.Revision, older.Revision = protocol.Revision1, protocol.Revision0
-	r.applyEntries(r.encodeCommand(newer), r.encodeCommand(older))
+	r := newReplicaAtRevision(t, protocol.Revision0)
+	for _, r.revision = range []uint32{protocol.Revision1, protocol.Revision0} {
+		r.putObject("key")
+	}
 	require.NoError(t, r.shard.Load(r.db))
 	require.Equal(t, protocol.Revision1, r.shard.GetStats().Revision)
 }
@@ -267,12 +264,13 @@ func TestRevisionNeverDecreases(t *testing.T) {
 func TestUnknownCommandRevisionStopsTheReplica(t *testing.T) {
 	r := newReplica(t)
 	command := r.newPut("key")
-	command.Revision = 2
+	r.revision = 2
+	entry := r.encodeCommand(command)
 	// A leader refuses to propose it, so only a newer release can put it in the log.
 	require.ErrorContains(t, ValidateCommand(command), "revision 2")
 	batch := r.db.NewIndexedBatch()
 	defer batch.Close()
-	_, err := r.shard.Apply(batch, 1000, r.encodeCommand(command))
+	_, err := r.shard.Apply(batch, 1000, entry)
 	require.ErrorContains(t, err, "revision 2")
 }
 
@@ -287,17 +285,23 @@ func FuzzApply(f *testing.F) {
 			newExtendRead("key", version), r.newAttach("key", uploadID, r.newUUID(), 0), newFinishPart("key", uploadID, part),
 			r.newCompletion("key", uploadID, part), newCreateUpload("key", r.newUUID(), false), newAbortAttempt(stripe.AttemptId),
 			newCommand("key", &protocol.Commit{}), newCommand("key", &protocol.CreateUpload{}), newCommand("", &protocol.ReplaceFragments{}),
+			newSeal(3),
 		}
 	}
-	r := newReplica(f)
-	for _, command := range populate(r) {
-		f.Add(r.encodeCommand(command))
+	for revision := range protocol.LatestRevision + 1 {
+		r := newReplicaAtRevision(f, revision)
+		commands := populate(r)
+		for _, r.bucket = range []*protocol.Bucket{nil, {Epoch: 3, SealGeneration: 2, DeletionEpoch: 2}} {
+			for _, command := range commands {
+				f.Add(r.encodeCommand(command), revision)
+			}
+		}
 	}
-	f.Fuzz(func(t *testing.T, data []byte) {
+	f.Fuzz(func(t *testing.T, data []byte, shardRevision uint32) {
 		if command := new(protocol.Command); command.UnmarshalVT(data) == nil && command.Revision > protocol.LatestRevision {
 			t.Skip("TestUnknownCommandRevisionStopsTheReplica covers it")
 		}
-		r := newReplica(t)
+		r := newReplicaAtRevision(t, min(shardRevision, protocol.LatestRevision))
 		populate(r)
 		r.applyEntries(data, data)
 		r.advanceTime(testMultipartMs + 2000)

@@ -20,11 +20,16 @@ func newUploadNotFoundError(uploadID []byte) *protocol.Error {
 
 // openUpload returns an upload of the command's key that may be changed.
 func (t *transaction) openUpload(uploadID []byte) (*row.Upload, *protocol.Error) {
-	if err := t.stats.checkBucket(t.command.BucketId); err != nil {
+	if err := t.checkBucket(); err != nil {
 		return nil, err
 	}
 	upload := t.getUpload(t.command.BucketId, t.command.Key, uploadID)
 	if upload == nil {
+		return nil, newUploadNotFoundError(uploadID)
+	}
+	if upload.ContentId < t.getSealState().deletionIndex {
+		// The abort keeps a duplicate CreateUpload from overwriting the row.
+		t.abortUpload(t.command.BucketId, upload)
 		return nil, newUploadNotFoundError(uploadID)
 	}
 	return upload, nil
@@ -85,6 +90,11 @@ func (t *transaction) applyRenewUpload(renew *protocol.RenewUpload) *protocol.Er
 // applyAbortUpload also closes an unknown upload, whose CreateUpload may still be in transit.
 // Its error tells the caller that this entry aborted nothing.
 func (t *transaction) applyAbortUpload(abort *protocol.AbortUpload) *protocol.Error {
+	if t.getRevision() >= protocol.Revision1 {
+		if err := t.checkBucket(); err != nil {
+			return err
+		}
+	}
 	bucketID, key := t.command.BucketId, t.command.Key
 	if upload := t.getUpload(bucketID, key, abort.UploadId); upload != nil {
 		t.abortUpload(bucketID, upload)
@@ -126,7 +136,7 @@ func (t *transaction) expireTimers(queue queue, timeoutMs uint64) {
 		timer := &row.Timer{}
 		t.decodeRow(position, value, timer)
 		if len(timer.UploadId) == 0 {
-			return t.abortSealedUploads(timer, budget)
+			return t.expireBucketTimer(timer, budget)
 		}
 		upload := t.getUpload(timer.BucketId, timer.Key, timer.UploadId)
 		if upload == nil {

@@ -29,7 +29,8 @@ func ValidateCommand(command *protocol.Command) error {
 		return validateAttemptIDs(operation.AbortAttempts.GetAttemptIds())
 	case *protocol.Command_ReplaceFragments:
 		return validateReplacement(operation.ReplaceFragments)
-	case *protocol.Command_SealBucket, *protocol.Command_UnsealBucket, *protocol.Command_FenceDisks:
+	case *protocol.Command_SealBucket, *protocol.Command_UnsealBucket, *protocol.Command_SyncBucket,
+		*protocol.Command_FenceDisks:
 		return nil
 	case *protocol.Command_Tick:
 		return validateTick(operation.Tick)

@@ -230,8 +230,14 @@ type Bucket struct {
 	ObjectBytes    uint64                 `protobuf:"varint,2,opt,name=object_bytes,json=objectBytes,proto3" json:"object_bytes,omitempty"`
 	SealGeneration uint64                 `protobuf:"varint,3,opt,name=seal_generation,json=sealGeneration,proto3" json:"seal_generation,omitempty"`
 	IsSealed       bool                   `protobuf:"varint,4,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The shard has yet to learn whether the deletion that sealed it succeeded.
+	IsSealUndecided bool `protobuf:"varint,5,opt,name=is_seal_undecided,json=isSealUndecided,proto3" json:"is_seal_undecided,omitempty"`
+	// The map epoch of the bucket's latest known deletion, and the log index of the entry that reported it.
+	// Uploads and versions with a lower index belong to a deleted bucket.
+	DeletionEpoch uint64 `protobuf:"varint,6,opt,name=deletion_epoch,json=deletionEpoch,proto3" json:"deletion_epoch,omitempty"`
+	DeletionIndex uint64 `protobuf:"varint,7,opt,name=deletion_index,json=deletionIndex,proto3" json:"deletion_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -290,6 +296,27 @@ func (x *Bucket) GetIsSealed() bool {
 		return x.IsSealed
 	}
 	return false
+}
+
+func (x *Bucket) GetIsSealUndecided() bool {
+	if x != nil {
+		return x.IsSealUndecided
+	}
+	return false
+}
+
+func (x *Bucket) GetDeletionEpoch() uint64 {
+	if x != nil {
+		return x.DeletionEpoch
+	}
+	return 0
+}
+
+func (x *Bucket) GetDeletionIndex() uint64 {
+	if x != nil {
+		return x.DeletionIndex
+	}
+	return 0
 }
 
 // Version holds at most one of inline_data, stripe and content_id.
@@ -766,14 +793,15 @@ func (x *Part) GetLastActiveMs() uint64 {
 	return 0
 }
 
-// Timer names an upload, one of its parts or, without upload_id, a sealed bucket.
+// Timer names an upload, one of its parts or, without upload_id, a bucket.
 type Timer struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	BucketId       uint32                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	Key            string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	UploadId       []byte                 `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	PartId         []byte                 `protobuf:"bytes,4,opt,name=part_id,json=partId,proto3" json:"part_id,omitempty"`
-	SealGeneration uint64                 `protobuf:"varint,5,opt,name=seal_generation,json=sealGeneration,proto3" json:"seal_generation,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BucketId uint32                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Key      string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	UploadId []byte                 `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	PartId   []byte                 `protobuf:"bytes,4,opt,name=part_id,json=partId,proto3" json:"part_id,omitempty"`
+	// Positive for a bucket that was sealed at Revision0, and 0 for a deleted one.
+	SealGeneration uint64 `protobuf:"varint,5,opt,name=seal_generation,json=sealGeneration,proto3" json:"seal_generation,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -911,12 +939,15 @@ const file_row_proto_rawDesc = "" +
 	"\rhas_more_work\x18\r \x01(\bR\vhasMoreWork\"@\n" +
 	"\x06Cursor\x12\x1c\n" +
 	"\tprocessed\x18\x01 \x01(\fR\tprocessed\x12\x18\n" +
-	"\atrimmed\x18\x02 \x01(\fR\atrimmed\"\x94\x01\n" +
+	"\atrimmed\x18\x02 \x01(\fR\atrimmed\"\x8e\x02\n" +
 	"\x06Bucket\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12!\n" +
 	"\fobject_bytes\x18\x02 \x01(\x04R\vobjectBytes\x12'\n" +
 	"\x0fseal_generation\x18\x03 \x01(\x04R\x0esealGeneration\x12\x1b\n" +
-	"\tis_sealed\x18\x04 \x01(\bR\bisSealed\"\xc0\x01\n" +
+	"\tis_sealed\x18\x04 \x01(\bR\bisSealed\x12*\n" +
+	"\x11is_seal_undecided\x18\x05 \x01(\bR\x0fisSealUndecided\x12%\n" +
+	"\x0edeletion_epoch\x18\x06 \x01(\x04R\rdeletionEpoch\x12%\n" +
+	"\x0edeletion_index\x18\a \x01(\x04R\rdeletionIndex\"\xc0\x01\n" +
 	"\aVersion\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12\x1f\n" +
 	"\vinline_data\x18\x02 \x01(\fR\n" +

@@ -95,6 +95,9 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.ObjectBytes = m.ObjectBytes
 	r.SealGeneration = m.SealGeneration
 	r.IsSealed = m.IsSealed
+	r.IsSealUndecided = m.IsSealUndecided
+	r.DeletionEpoch = m.DeletionEpoch
+	r.DeletionIndex = m.DeletionIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -453,6 +456,15 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 		return false
 	}
 	if this.IsSealed != that.IsSealed {
+		return false
+	}
+	if this.IsSealUndecided != that.IsSealUndecided {
+		return false
+	}
+	if this.DeletionEpoch != that.DeletionEpoch {
+		return false
+	}
+	if this.DeletionIndex != that.DeletionIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -927,6 +939,26 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeletionIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletionIndex))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.DeletionEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletionEpoch))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.IsSealUndecided {
+		i--
+		if m.IsSealUndecided {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsSealed {
 		i--
@@ -1622,6 +1654,15 @@ func (m *Bucket) SizeVT() (n int) {
 	}
 	if m.IsSealed {
 		n += 2
+	}
+	if m.IsSealUndecided {
+		n += 2
+	}
+	if m.DeletionEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletionEpoch))
+	}
+	if m.DeletionIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletionIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2415,6 +2456,64 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSealed = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSealUndecided", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSealUndecided = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletionEpoch", wireType)
+			}
+			m.DeletionEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletionEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletionIndex", wireType)
+			}
+			m.DeletionIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletionIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

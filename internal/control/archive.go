@@ -1,0 +1,54 @@
+package control
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Every process holds the map, so it cannot keep every bucket tombstone. A pruned tombstone moves
+// to a row that only the control group stores, from which its name gets its ID back.
+
+func makeRowKey(kind byte, id []byte) []byte {
+	return slices.Concat(multiraft.KeyPrefix(protocol.ControlGroupID), []byte{kind}, id)
+}
+
+// archivePrunedBuckets moves the rows of the buckets that previous has and next lacks. Revision0 only deletes them.
+func archivePrunedBuckets(batch *pebble.Batch, previous, next *clustermap.View) (err error) {
+	for _, bucket := range previous.Buckets() {
+		if !bucket.IsDeleted || (next.Bucket(bucket.Id) != nil) {
+			continue
+		}
+		mapKey := makeRowKey(rowBucket, binary.BigEndian.AppendUint32(nil, bucket.Id))
+		err = errors.Join(err, batch.Delete(mapKey, nil))
+		if next.Settings().Revision >= protocol.Revision1 {
+			value, encodeErr := encodeMap(&protocol.ClusterMap{Buckets: []*protocol.Bucket{bucket}})
+			err = errors.Join(err, encodeErr, batch.Set(makeRowKey(rowPrunedBucket, []byte(bucket.Name)), value, nil))
+		}
+	}
+	return err
+}
+
+// readPrunedBucket returns the last pruned tombstone with the given name, or nil.
+func readPrunedBucket(rows pebble.Reader, name string) (*protocol.Bucket, error) {
+	value, closer, err := rows.Get(makeRowKey(rowPrunedBucket, []byte(name)))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	row := new(protocol.ClusterMap)
+	if err == nil {
+		defer closer.Close()
+		err = mergeEncodedMap(row, value)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the pruned tombstone of bucket %q: %w", name, err)
+	}
+	return findLatestBucket(row.Buckets, name), nil
+}

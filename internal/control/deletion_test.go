@@ -1,0 +1,75 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// newBucketFixture returns a map at revision with the bucket "runs", whose ID is 1.
+func newBucketFixture(t *testing.T, revision uint32) *mapFixture {
+	f := newMapFixture(t)
+	f.createRunsBucket()
+	f.changeDraft(func(d *draft) { d.Settings.Revision = revision })
+	return f
+}
+
+func (f *mapFixture) changeDraft(change func(*draft)) {
+	require.NoError(f.t, f.commit(func(d *draft) error {
+		change(d)
+		return nil
+	}))
+}
+
+func (f *mapFixture) createRunsBucket() *protocol.Bucket {
+	request := &protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{byte(f.Epoch())}, KnownEpoch: f.Epoch()}
+	require.NoError(f.t, f.createBucket(request))
+	return f.BucketByName("runs")
+}
+
+func TestNameDeletedBeforeUpgradeKeepsItsID(t *testing.T) {
+	f := newBucketFixture(t, protocol.Revision0)
+	// This is the tombstone that v0.1.0 writes.
+	f.changeDraft(func(d *draft) {
+		d.Buckets[0].IsDeleted = true
+		d.Buckets[0].SealGeneration = 1
+	})
+	deletionEpoch := f.Epoch()
+	f.changeDraft(func(d *draft) { d.Settings.Revision = protocol.Revision1 })
+	bucket := f.createRunsBucket()
+	require.EqualValues(t, 1, bucket.Id)
+	require.EqualValues(t, 2, bucket.SealGeneration)
+	require.Equal(t, deletionEpoch, bucket.DeletionEpoch)
+}
+
+func TestDuplicateDeletionDoesNotDeleteRecreatedBucket(t *testing.T) {
+	f := newBucketFixture(t, protocol.Revision1)
+	knownEpoch := f.Epoch()
+	f.advanceDeletion(f.beginDeletion(knownEpoch), roundSucceeded)
+	require.EqualValues(t, 1, f.createRunsBucket().Id)
+	f.beginDeletion(knownEpoch)
+	require.False(t, isDeletionInProgress(f.Bucket(1)))
+}
+
+func TestDeletionIsRetriedAfterFailureButNotAfterRefusal(t *testing.T) {
+	f := newBucketFixture(t, protocol.Revision1)
+	knownEpoch := f.Epoch()
+	for _, result := range []roundResult{roundFailed, roundRefused} {
+		generation := f.beginDeletion(knownEpoch)
+		require.True(t, f.Bucket(1).IsSealing)
+		f.advanceDeletion(generation, result)
+		require.False(t, isDeletionInProgress(f.Bucket(1)))
+		require.Greater(t, f.Bucket(1).SealGeneration, generation)
+	}
+	f.beginDeletion(knownEpoch)
+	require.False(t, isDeletionInProgress(f.Bucket(1)))
+}
+
+func TestNameDeletedBeforeRecoveryGetsNewID(t *testing.T) {
+	f := newBucketFixture(t, protocol.Revision1)
+	f.advanceDeletion(f.beginDeletion(0), roundSucceeded)
+	f.changeDraft((*draft).reconcileRecoveredBuckets)
+	require.EqualValues(t, 2, f.createRunsBucket().Id, "a recovered shard may still hold objects under ID 1")
+}
