@@ -55,9 +55,13 @@ type applier struct {
 // dispatchEntries gives committed entries, which are in the local synced log, to an applier.
 func (l *eventLoop) dispatchEntries(g *group, entries []*raftpb.Entry, response *raftpb.Message) {
 	lastIndex := entries[len(entries)-1].GetIndex()
+	g.dispatchedIndex = lastIndex
+	if g.leadership != nil {
+		g.readIndex.Store(max(lastIndex, g.leadership.firstIndex))
+	}
 	task := &applyTask{group: g, node: g.node, entries: entries, response: response, isUrgent: lastIndex < g.log.HardState().Commit}
 	for _, entry := range entries {
-		if entry.GetType() == raftpb.EntryConfChangeV2 {
+		if isConfigurationChange(entry) {
 			l.applyConfigurationChange(g, entry)
 			task.hasConfigurationChange = true
 		}
@@ -73,10 +77,6 @@ func (l *eventLoop) dispatchEntries(g *group, entries []*raftpb.Entry, response 
 	}
 	task.configuration, task.proposals = g.configuration, g.takeProposals(count)
 
-	g.dispatchedIndex = lastIndex
-	if g.leadership != nil {
-		g.readIndex.Store(max(lastIndex, g.leadership.firstIndex))
-	}
 	if len(g.applyTasks) == 0 {
 		g.applier = l.chooseApplier()
 	}

@@ -295,15 +295,21 @@ func (c *testCluster) read(host *Host, groupID uint32) error {
 	return <-completed
 }
 
-// commitEntries commits count entries in every group, and retries after errors.
+// commitEntry retries a proposal until it succeeds, and returns how long that took.
+func (c *testCluster) commitEntry(groupID uint32, size int) time.Duration {
+	c.t.Helper()
+	return c.waitUntil("a proposal succeeds", func() bool {
+		nodeID := c.findLeader(groupID)
+		return nodeID != 0 && c.propose(c.getHost(nodeID), groupID, size) == nil
+	})
+}
+
+// commitEntries commits count entries in every group.
 func (c *testCluster) commitEntries(count, size int) {
 	c.t.Helper()
 	for groupID := range c.groupCount {
 		for range count {
-			c.waitUntil("a proposal succeeds", func() bool {
-				nodeID := c.findLeader(groupID)
-				return nodeID != 0 && c.propose(c.getHost(nodeID), groupID, size) == nil
-			})
+			c.commitEntry(groupID, size)
 		}
 	}
 }
@@ -332,13 +338,17 @@ func (c *testCluster) requireConvergence(nodeIDs ...uint32) {
 	}
 }
 
-func (c *testCluster) announceMembership(epoch uint64, voterIDs []uint64) {
+func (c *testCluster) announceGroupMembership(groupID uint32, epoch uint64, voterIDs []uint64) {
 	for _, node := range c.nodes {
-		for groupID := range c.groupCount {
-			if host := node.host.Load(); host != nil {
-				host.SetMembership(groupID, epoch, voterIDs)
-			}
+		if host := node.host.Load(); host != nil {
+			host.SetMembership(groupID, epoch, voterIDs)
 		}
+	}
+}
+
+func (c *testCluster) announceMembership(epoch uint64, voterIDs []uint64) {
+	for groupID := range c.groupCount {
+		c.announceGroupMembership(groupID, epoch, voterIDs)
 	}
 }
 

@@ -98,10 +98,18 @@ func (l *eventLoop) hasLeaderFailed(g *group) bool {
 	p := l.getPeer(getNodeID(g.leaderID))
 	if p.isLive {
 		g.silentLeaderTicks = 0
-		return p.hasRestarted
+		return p.contact.incarnation != g.leaderIncarnation
 	}
 	g.silentLeaderTicks++
 	return p.hasChanged || g.silentLeaderTicks > campaignRetryTicks
+}
+
+// noteLeaderIncarnation lets hasLeaderFailed distinguish a leader that restarted after its election from one that
+// was elected after its restart.
+func (g *group) noteLeaderIncarnation(m *incomingMessage) {
+	if m.term >= g.log.HardState().Term {
+		g.leaderIncarnation = m.incarnation
+	}
 }
 
 // forgetLeader lets g grant pre-votes at once. A live leader's next message undoes it.
@@ -131,6 +139,47 @@ func (l *eventLoop) campaign(g *group) {
 	g.election.attemptCount++
 	_ = g.node.Campaign() // It cannot fail.
 	l.markDirty(g)
+}
+
+// pendingTakeover is a MsgTimeoutNow that Raft has not received yet.
+type pendingTakeover struct {
+	message *raftpb.Message // nil if there is none
+	tick    int64
+}
+
+// startTakeover steps a pending MsgTimeoutNow once all committed configuration changes are applied. Until then Raft
+// would ignore the message, and the leader would refuse proposals for transferTimeoutTicks.
+func (l *eventLoop) startTakeover(g *group) {
+	if g.takeover.message == nil || g.isDirty || g.dispatchedIndex < g.log.HardState().Commit {
+		return
+	}
+	if slices.ContainsFunc(g.applyTasks, func(task *applyTask) bool { return task.hasConfigurationChange }) {
+		return
+	}
+	if l.tickCount-g.takeover.tick <= transferTimeoutTicks {
+		l.step(g, g.takeover.message)
+	}
+	g.takeover = pendingTakeover{}
+}
+
+// receiveVoteRequest steps a vote or pre-vote request, unless the replica awaits its first snapshot.
+func (l *eventLoop) receiveVoteRequest(g *group, m *incomingMessage) {
+	if !g.configuration.isInitialized() {
+		return
+	}
+	candidateTerm := m.term
+	if m.messageType == raftpb.MsgPreVote {
+		candidateTerm-- // A pre-vote names the term that the candidate would enter.
+	}
+	if candidateTerm > g.log.HardState().Term {
+		// The leader steps down when it hears of that term, but Raft would ignore candidates for an election timeout.
+		l.forgetLeader(g)
+	}
+	if m.messageType == raftpb.MsgPreVote {
+		l.receivePreVote(g, m)
+	} else {
+		l.step(g, &m.message)
+	}
 }
 
 // receivePreVote steps a pre-vote request, and shortens the election where Raft would wait for a timeout.

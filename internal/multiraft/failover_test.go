@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -63,6 +65,52 @@ func TestFailover(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The first batch of the restarted host is lost, so the followers detect the restart after the new election.
+func TestLeaderElectedAfterItsRestartIsNotDeposed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 5, 5, 1)
+		c.moveLeaders(1)
+		c.commitEntries(1, 10)
+		for range 20 {
+			time.Sleep(time.Second + rand.N(tickInterval))
+			oldStatus, _ := c.getHost(1).GetStatus(0)
+			restartTime := time.Now()
+			hasNewLeader := map[uint32]bool{}
+			c.blockMessages(func(fromID, _ uint32, messages []*incomingMessage) bool {
+				for _, m := range messages {
+					if m.messageType == raftpb.MsgAppResp && m.term > oldStatus.Term {
+						hasNewLeader[fromID] = true
+					} else if m.messageType == raftpb.MsgPreVote && hasNewLeader[fromID] {
+						t.Errorf("node %d campaigned against the new leader", fromID)
+					}
+				}
+				return time.Since(restartTime) < networkDelay
+			})
+			c.crash(oldStatus.LeaderNodeID)
+			c.restart(oldStatus.LeaderNodeID)
+			c.waitForLeaders()
+		}
+	})
+}
+
+// A candidate deposes the leader, but its vote requests are lost, so the other followers still trust that leader.
+func TestFollowersOfDeposedLeaderVoteWithoutTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 5, 5, 1)
+		c.moveLeaders(1)
+		time.Sleep(time.Second)
+		oldStatus, _ := c.getHost(1).GetStatus(0)
+		c.blockMessages(func(fromID, toID uint32, messages []*incomingMessage) bool {
+			return slices.ContainsFunc(messages, func(m *incomingMessage) bool {
+				isFirstVoteRequest := m.messageType == raftpb.MsgVote && m.term == oldStatus.Term+1
+				return (isFirstVoteRequest && toID != 1) || (m.messageType == raftpb.MsgPreVote && fromID == 1)
+			})
+		})
+		c.getHost(1).TransferLeadership(0, 2)
+		require.LessOrEqual(t, c.waitForLeaders(1), 700*time.Millisecond)
+	})
 }
 
 func TestRefusedConnectionShortensFailover(t *testing.T) {

@@ -49,9 +49,14 @@ type group struct {
 	dispatchedIndex uint64     // the last entry given to an applier
 	// lastControlEntryIndex is the last dispatched entry that began a term or changed the configuration.
 	lastControlEntryIndex uint64
-	applier               *applier // runs all of applyTasks
-	applyTasks            []*applyTask
+	// peerCommit is an entry that a peer reported as committed. It is zero between iterations.
+	peerCommit logPosition
+	applier    *applier // runs all of applyTasks
+	applyTasks []*applyTask
 
+	// leaderIncarnation is the incarnation of the host that sent the last append or heartbeat.
+	leaderIncarnation  uint64
+	takeover           pendingTakeover
 	election           electionState
 	silentLeaderTicks  int
 	awaitsSnapshotSlot bool
@@ -249,6 +254,7 @@ func (l *eventLoop) startNode(g *group, state appliedState) (err error) {
 	if err != nil {
 		return err
 	}
+	l.commitEarlierChanges(g)
 	g.resetElection()
 	l.arePeersStale = true
 	l.publishView(g)

@@ -20,10 +20,6 @@ const (
 	handOverGraceTicks = 100
 	// transferPauseTicks follow a failed transfer, during which proposals were refused.
 	transferPauseTicks = 20
-	// Appends announce a lagging group's commit index once per maxAnnouncementDelay or maxUnannouncedEntries.
-	// Followers then apply runs of entries, which share one Ready and most of their cache misses.
-	maxAnnouncementDelay  = 200 * time.Millisecond
-	maxUnannouncedEntries = 32
 )
 
 // leadership is the event loop's state of one term as leader.
@@ -113,25 +109,6 @@ func (l *eventLoop) tickLeader(g *group, havePeersChanged bool) {
 		l.transferLeadership(g, g.configuration.isVoter)
 	}
 	l.advanceMembership(g)
-}
-
-// mayFollowersLag reports whether a leader may delay the announcement of its commit index.
-// Elections and configuration changes are always announced promptly.
-func (g *group) mayFollowersLag() bool {
-	return g.allowsFollowerLag && g.leadership.announcedIndex >= g.lastControlEntryIndex
-}
-
-// computeAnnouncedIndex returns the commit index that an outgoing message carries.
-func (l *eventLoop) computeAnnouncedIndex(g *group, message *raftpb.Message) uint64 {
-	// No follower may apply an entry before reads at the leader wait for it.
-	index, leader := min(message.GetCommit(), g.dispatchedIndex), g.leadership
-	if leader == nil || len(message.Entries) == 0 || !g.mayFollowersLag() {
-		return index
-	}
-	if index >= leader.appendCommitIndex+maxUnannouncedEntries || l.wakeTime.Sub(leader.appendCommitTime) >= maxAnnouncementDelay {
-		leader.appendCommitIndex, leader.appendCommitTime = index, l.wakeTime
-	}
-	return min(index, leader.appendCommitIndex)
 }
 
 func (l *eventLoop) isReplicaResponsive(g *group, replicaID uint64) bool {

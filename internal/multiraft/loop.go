@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -131,8 +132,14 @@ func (l *eventLoop) failRequests() {
 }
 
 func (l *eventLoop) receiveMessage(g *group, m *incomingMessage) {
+	if isElectionMessage(m.messageType) {
+		g.notePeerCommit(m)
+	}
 	switch m.messageType {
+	case raftpb.MsgHeartbeat:
+		g.noteLeaderIncarnation(m)
 	case raftpb.MsgApp:
+		g.noteLeaderIncarnation(m)
 		isBacklogged := l.log.UnsealedBytes() > maxUnsealedBytes || g.log.HardState().Commit > g.dispatchedIndex+maxUnappliedEntryCount
 		if isBacklogged && len(m.message.Entries) > 0 {
 			// Without its entries the message still carries the commit index. The leader sends them again.
@@ -145,13 +152,12 @@ func (l *eventLoop) receiveMessage(g *group, m *incomingMessage) {
 			g.leadership.sendsEmptyAppends = g.leadership.sendsEmptyAppends || m.messageType == raftpb.MsgHeartbeatResp
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if !g.configuration.isInitialized() {
-			return
-		}
-		if m.messageType == raftpb.MsgPreVote {
-			l.receivePreVote(g, m)
-			return
-		}
+		l.receiveVoteRequest(g, m)
+		return
+	case raftpb.MsgTimeoutNow:
+		g.takeover = pendingTakeover{message: &m.message, tick: l.tickCount}
+		l.markDirty(g)
+		return
 	}
 	l.step(g, &m.message)
 }
@@ -184,9 +190,12 @@ func (l *eventLoop) processDirtyGroups() {
 			l.rejectQueuedProposals(g, newNotLeaderError(g.GroupID, raft.None))
 			continue
 		}
-		if isProposing := l.proposeQueued(g); isProposing || g.node.HasReady() {
+		isProposing := l.proposeQueued(g)
+		if isProposing || g.node.HasReady() {
 			l.processReady(g, isProposing)
 		}
+		l.adoptPeerCommit(g)
+		l.startTakeover(g)
 	}
 	l.dirtyGroups = resetSlice(l.dirtyGroups)
 }
@@ -213,6 +222,8 @@ func (l *eventLoop) processReady(g *group, isProposing bool) {
 	}
 	if g.leadership != nil {
 		g.leadership.sendsEmptyAppends = false
+	} else if slices.ContainsFunc(ready.Entries, isConfigurationChange) {
+		l.commitEarlierChanges(g)
 	}
 }
 

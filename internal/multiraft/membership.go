@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -161,6 +162,9 @@ func (l *eventLoop) applyConfigurationChange(g *group, entry *raftpb.Entry) {
 		panic(fmt.Errorf("decode configuration change %d of group %d: %w", entry.GetIndex(), g.GroupID, err))
 	}
 	decoder := codec.Decoder{Remaining: change.Context}
+	if change.LeaveJoint() && !slices.Contains(g.configuration.voters, g.ReplicaID) {
+		l.nominateSuccessor(g)
+	}
 	g.configuration = newConfiguration(g.node.ApplyConfChange(change), decoder.ReadUint(), decoder.ReadUint())
 	l.arePeersStale = true
 	if g.leadership != nil {
@@ -169,4 +173,19 @@ func (l *eventLoop) applyConfigurationChange(g *group, entry *raftpb.Entry) {
 	}
 	l.publishView(g)
 	l.markDirty(g)
+}
+
+// nominateSuccessor makes the remaining voter with the longest log campaign, if g is a leader that is about to apply
+// its own removal. That happens if it was elected with the entry in its log. Raft then steps down without a message.
+func (l *eventLoop) nominateSuccessor(g *group) {
+	status := g.node.Status()
+	if status.RaftState != raft.StateLeader {
+		return
+	}
+	successorID := slices.MaxFunc(g.configuration.voters, func(a, b uint64) int {
+		return cmp.Compare(status.Progress[a].Match, status.Progress[b].Match)
+	})
+	l.sendMessage(g, &raftpb.Message{
+		Type: raftpb.MsgTimeoutNow.Enum(), From: &g.ReplicaID, To: &successorID, Term: status.Term,
+	})
 }

@@ -1,11 +1,13 @@
 package multiraft
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -108,5 +110,28 @@ func TestJoinedReplicaDoesNotVote(t *testing.T) {
 		c.restart(1)
 		time.Sleep(20 * time.Second)
 		require.Zero(t, c.findLeader(0))
+	})
+}
+
+func TestMovingTheLeaderDoesNotStallWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 4, 3, 48) // The successor depends on the group ID.
+		c.moveLeaders(1)
+		c.commitEntries(3, 10)
+		c.joinGroups(protocol.NewReplicaID(4, 1))
+		var writers sync.WaitGroup
+		for groupID := range c.groupCount {
+			time.Sleep(7 * networkDelay)
+			c.announceGroupMembership(groupID, 1, makeReplicaIDs(2, 3, 4))
+			writers.Go(func() {
+				for range 100 {
+					assert.Less(t, c.commitEntry(groupID, 10), 25*networkDelay, "group %d", groupID)
+				}
+			})
+		}
+		writers.Wait()
+		for _, status := range c.getHost(2).ListGroups() {
+			require.EqualValues(t, 1, status.ConfigurationEpoch, "the move did not finish during the writes")
+		}
 	})
 }

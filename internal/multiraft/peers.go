@@ -5,6 +5,7 @@ import (
 	"math"
 	"sync"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -82,6 +83,9 @@ func (h *Host) Receive(batch []byte) error {
 	switch header.kind {
 	case kindMessages:
 		messages, err := decodeMessages(bytes.Clone(body), header.nodeID, nodeID)
+		for _, m := range messages {
+			m.incarnation = header.incarnation
+		}
 		if len(messages) > 0 && !h.inbox.addMessages(messages, len(body)) {
 			h.metrics.drops.Inc()
 		}
@@ -177,6 +181,12 @@ func (l *eventLoop) sendMessage(g *group, message *raftpb.Message) {
 	nodeID := getNodeID(message.GetTo())
 	if nodeID == getNodeID(g.ReplicaID) {
 		return // The addressee is a former replica on this node.
+	}
+	if message.GetTo() == raft.None {
+		return // It answers the heartbeat of raiseCommitIndex.
+	}
+	if isElectionMessage(message.GetType()) {
+		g.attachCommitPosition(message)
 	}
 	p := l.getPeer(nodeID)
 	p.batch = appendMessage(p.batch, g.GroupID, message, l.computeAnnouncedIndex(g, message))

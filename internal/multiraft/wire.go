@@ -95,6 +95,7 @@ func appendMessage(batch []byte, groupID uint32, message *raftpb.Message, commit
 type incomingMessage struct {
 	message                                            raftpb.Message
 	to, from, term, logTerm, index, commit, rejectHint uint64
+	incarnation                                        uint64 // of the sender
 	groupID                                            uint32
 	messageType                                        raftpb.MessageType
 	isRejection                                        bool
