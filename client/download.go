@@ -3,16 +3,13 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path"
-	"path/filepath"
-	"syscall"
+	"io"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-genomics/cpstore/internal/localfile"
 )
 
 // DownloadOptions are the options of Download.
@@ -24,22 +21,26 @@ type DownloadOptions struct {
 	Progress    func(Progress)
 }
 
-// Download creates directory with exactly the versions that PREFIX/manifest.json
-// names, or fails with an error that names the file. The directory appears
-// complete or not at all. It must not exist, or be empty.
-func (c *Client) Download(ctx context.Context, bucket, prefix, directory string, options DownloadOptions) (RunInfo, error) {
+// Download fills directory with exactly the content that PREFIX/manifest.json describes,
+// or fails with an error that names the file, and leaves nothing.
+//
+// The directory must be absent or empty. An absent one appears atomically. An existing one keeps
+// its inode and its access rights, and receives its entries once all of them are complete and durable.
+func (c *Client) Download(
+	ctx context.Context, bucket, prefix, directory string, options DownloadOptions,
+) (RunInfo, error) {
 	run, err := c.downloadRun(ctx, bucket, prefix, directory, options)
 	if err != nil {
-		return RunInfo{}, wrapError("download", bucket, prefix, err)
+		return RunInfo{}, wrapError("download", bucket, prefix, convertLocalError(ctx, err))
 	}
 	run.TransferredCount = len(run.Manifest.Files)
 	return run, nil
 }
 
-func (c *Client) downloadRun(ctx context.Context, bucket, prefix, directory string, options DownloadOptions) (RunInfo, error) {
-	if entries, err := os.ReadDir(directory); len(entries) > 0 {
-		return RunInfo{}, fmt.Errorf("%w: directory %s is not empty", ErrInvalidArgument, directory)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (c *Client) downloadRun(
+	ctx context.Context, bucket, prefix, directory string, options DownloadOptions,
+) (RunInfo, error) {
+	if err := localfile.CheckEmpty(directory); err != nil {
 		return RunInfo{}, err
 	}
 	if options.Wait {
@@ -51,88 +52,71 @@ func (c *Client) downloadRun(ctx context.Context, bucket, prefix, directory stri
 	if err != nil {
 		return RunInfo{}, err
 	}
-	return run, createDirectoryAtomically(directory, run.Manifest.Files, func(root *os.Root) error {
-		return processFiles(ctx, run.Manifest.Files, options.Concurrency, options.Progress, func(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
+	return run, localfile.WriteDirectory(directory, func(tree *localfile.Tree) error {
+		downloadFile := func(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
 			key := joinKey(prefix, file.Path)
-			return wrapError("download", bucket, key, c.downloadFile(ctx, bucket, key, root, file, addBytes))
-		})
+			return wrapError("download", bucket, key, c.downloadFile(ctx, bucket, key, tree, *file, addBytes))
+		}
+		return processFiles(ctx, run.Manifest.Files, options.Concurrency, options.Progress, downloadFile)
 	})
 }
 
-// createDirectoryAtomically builds the subdirectories of files in a temporary
-// sibling of directory, calls writeFiles, and renames the sibling once it is durable.
-func createDirectoryAtomically(directory string, files []ManifestFile, writeFiles func(*os.Root) error) error {
-	if resolved, err := filepath.EvalSymlinks(directory); err == nil {
-		directory = resolved
-	}
-	directory, err := filepath.Abs(directory)
-	if err != nil {
-		return err
-	}
-	temporary := filepath.Join(filepath.Dir(directory), ".cpstore-download-"+rand.Text())
-	if err := os.MkdirAll(temporary, 0o777); err != nil {
-		return err
-	}
-	defer os.RemoveAll(temporary)
-	root, err := os.OpenRoot(temporary)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-
-	subdirectories := map[string]bool{".": true}
-	for _, file := range files {
-		for parent := path.Dir(file.Path); !subdirectories[parent]; parent = path.Dir(parent) {
-			subdirectories[parent] = true
-			if err := root.MkdirAll(parent, 0o777); err != nil {
-				return err
-			}
-		}
-	}
-	if err := writeFiles(root); err != nil {
-		return err
-	}
-	// Syncing many small files while others are still being created takes twice as long.
-	var syncs errgroup.Group
-	syncs.SetLimit(defaultRunConcurrency)
-	for _, file := range files {
-		syncs.Go(func() error { return syncAndClose(root.Open(file.Path)) })
-	}
-	for subdirectory := range subdirectories {
-		syncs.Go(func() error { return syncAndClose(root.Open(subdirectory)) })
-	}
-	if err := syncs.Wait(); err != nil {
-		return err
-	}
-	// Unlike os.Rename, the system call replaces an empty directory.
-	if err := syscall.Rename(temporary, directory); err != nil {
-		return &os.LinkError{Op: "rename", Old: temporary, New: directory, Err: err}
-	}
-	return syncAndClose(os.Open(filepath.Dir(directory)))
-}
-
-func syncAndClose(file *os.File, err error) error {
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
-func (c *Client) downloadFile(ctx context.Context, bucket, key string, root *os.Root, file *ManifestFile, addBytes func(int64)) error {
-	reader, err := c.Get(ctx, bucket, key, GetOptions{})
+// downloadFile creates nothing before it has found the object, so a manifest alone cannot fill a disk with directories.
+func (c *Client) downloadFile(
+	ctx context.Context, bucket, key string, tree *localfile.Tree, file ManifestFile, addBytes func(int64),
+) error {
+	content, err := c.openRunFile(ctx, bucket, key, file)
 	if errors.Is(err, ErrNotFound) {
 		return fmt.Errorf("%w: version %d was deleted: %w", ErrVersionChanged, file.Version, ErrNotFound)
-	} else if err != nil {
-		return err
 	}
-	defer reader.Close()
-	if info := reader.Info(); info.Version != file.Version || info.Size != file.Size || info.Checksum != file.Checksum {
-		return fmt.Errorf("%w: it has version %d, size %d and checksum %s, expected %d, %d and %s",
-			ErrVersionChanged, info.Version, info.Size, info.Checksum, file.Version, file.Size, file.Checksum)
-	}
-	output, err := root.OpenFile(file.Path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(copyToFile(output, reader, addBytes), output.Close())
+	defer content.reader.Close()
+	output, err := tree.CreateFile(file.Path)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(copyToFile(output, content, addBytes), output.Close())
+}
+
+// runFileReader reads an object, of any version, that must have the content of a manifest entry.
+// A difference is ErrVersionChanged, from openRunFile or at the end of WriteTo.
+type runFileReader struct {
+	reader   *Reader
+	expected ManifestFile
+}
+
+func (c *Client) openRunFile(ctx context.Context, bucket, key string, expected ManifestFile) (runFileReader, error) {
+	reader, err := c.Get(ctx, bucket, key, GetOptions{})
+	if err != nil {
+		return runFileReader{}, err
+	}
+	content := runFileReader{reader: reader, expected: expected}
+	info := reader.Info()
+	if info.Size != expected.Size || (info.PartCount == 0 && info.Checksum != expected.Checksum) {
+		_ = reader.Close()
+		return runFileReader{}, content.newMismatchError(info.Checksum)
+	}
+	return content, nil
+}
+
+func (r runFileReader) WriteTo(writer io.Writer) (int64, error) {
+	if r.reader.Info().Checksum == r.expected.Checksum {
+		return r.reader.WriteTo(writer)
+	}
+	// The checksum of a multipart object, such as an S3 tool's copy, is not that of its content.
+	hasher := xxh3.New()
+	writtenCount, err := r.reader.WriteTo(io.MultiWriter(writer, hasher))
+	checksum := Checksum(hasher.Sum128().Bytes())
+	if err == nil && checksum != r.expected.Checksum {
+		err = r.newMismatchError(checksum)
+	}
+	return writtenCount, err
+}
+
+func (r runFileReader) newMismatchError(checksum Checksum) error {
+	info := r.reader.Info()
+	return fmt.Errorf("%w: version %d has size %d and checksum %s, expected %d and %s",
+		ErrVersionChanged, info.Version, info.Size, checksum, r.expected.Size, r.expected.Checksum)
 }

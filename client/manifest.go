@@ -1,12 +1,10 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
-	"io/fs"
-	"path/filepath"
+	"math"
 	"strings"
 )
 
@@ -16,6 +14,9 @@ const ManifestName = "manifest.json"
 const (
 	manifestFormatVersion = 1
 	maxManifestBytes      = 128 << 20
+	// maxManifestFileCount exceeds what fits into maxManifestBytes, unless the entries omit fields.
+	maxManifestFileCount = 2_000_000
+	emptyManifestBytes   = len(`{"format_version":1,"files":[]}` + "\n")
 )
 
 // Manifest lists the files of a published run.
@@ -25,36 +26,26 @@ type Manifest struct {
 	Files []ManifestFile `json:"files"`
 }
 
-// ManifestFile names one version of one object of a run.
+// ManifestFile describes the content of one object of a run.
 type ManifestFile struct {
 	// Path is relative to the run's prefix, and separated by slashes.
-	Path     string   `json:"path"`
+	Path string `json:"path"`
+	// Version is the one that was published. A restored or copied object has another.
 	Version  uint64   `json:"version"`
 	Size     int64    `json:"size"`
 	Checksum Checksum `json:"checksum"`
 }
 
-func parseManifest(encoded []byte) (Manifest, error) {
-	var manifest Manifest
-	err := json.Unmarshal(encoded, &manifest)
-	// The version is checked first, because the fields of another version may not decode.
-	if manifest.FormatVersion != manifestFormatVersion && (err == nil || manifest.FormatVersion != 0) {
-		return Manifest{}, fmt.Errorf("%w: format_version is %d, expected %d", ErrInvalidManifest, manifest.FormatVersion, manifestFormatVersion)
-	}
-	if err != nil {
-		return Manifest{}, fmt.Errorf("%w: %w", ErrInvalidManifest, err)
-	}
-	for index, file := range manifest.Files {
-		switch {
-		case !fs.ValidPath(file.Path) || file.Path == "." || !filepath.IsLocal(file.Path):
-			return Manifest{}, fmt.Errorf("%w: path %.200q is not a clean relative path inside the run", ErrInvalidManifest, file.Path)
-		case index > 0 && file.Path <= manifest.Files[index-1].Path:
-			return Manifest{}, fmt.Errorf("%w: path %.200q is repeated or out of order", ErrInvalidManifest, file.Path)
-		case file.Version == 0 || file.Size < 0 || file.Size > MaxObjectBytes:
-			return Manifest{}, fmt.Errorf("%w: path %.200q has version %d and size %d", ErrInvalidManifest, file.Path, file.Version, file.Size)
-		}
-	}
-	return manifest, nil
+// hasSameContent compares two entries without their versions.
+func (f ManifestFile) hasSameContent(other ManifestFile) bool {
+	return f.Path == other.Path && f.Size == other.Size && f.Checksum == other.Checksum
+}
+
+// computeMaxEntryBytes bounds the encoded entry of path, with its comma, before its version is known.
+func computeMaxEntryBytes(path string) int {
+	// This type always encodes.
+	encoded, _ := json.Marshal(ManifestFile{Path: path, Version: math.MaxUint64, Size: MaxObjectBytes})
+	return len(encoded) + 1
 }
 
 // readManifest returns the run whose manifest is at prefix.
@@ -68,11 +59,7 @@ func (c *Client) readManifest(ctx context.Context, bucket, prefix string) (RunIn
 	if size := reader.Info().Size; size > maxManifestBytes {
 		return RunInfo{}, wrapError("read", bucket, key, fmt.Errorf("%w: it has %d bytes, the limit is %d", ErrInvalidManifest, size, maxManifestBytes))
 	}
-	var encoded bytes.Buffer
-	if _, err := reader.WriteTo(&encoded); err != nil {
-		return RunInfo{}, err
-	}
-	manifest, err := parseManifest(encoded.Bytes())
+	manifest, err := decodeManifest(reader)
 	return newRunInfo(manifest, reader.Info()), wrapError("read", bucket, key, err)
 }
 

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -16,6 +18,8 @@ func formatManifest(paths ...string) []byte {
 	}
 	return fmt.Appendf(nil, `{"format_version":1,"files":[%s]}`, strings.Join(files, ","))
 }
+
+func parseManifest(encoded []byte) (Manifest, error) { return decodeManifest(bytes.NewReader(encoded)) }
 
 func TestParseManifest(t *testing.T) {
 	manifest, err := parseManifest(formatManifest("a", "b/..c"))
@@ -51,4 +55,54 @@ func FuzzParseManifest(f *testing.F) {
 			require.True(t, strings.HasPrefix(filepath.Join("/run", file.Path), "/run/"), file.Path)
 		}
 	})
+}
+
+func TestManifestStructure(t *testing.T) {
+	manifest, err := parseManifest([]byte(`{"files":[{"path":"a","version":1,"mode":[1]}],"x":{},"format_version":1} `))
+	require.NoError(t, err)
+	require.Equal(t, []ManifestFile{{Path: "a", Version: 1}}, manifest.Files)
+
+	var paths []string
+	for index := range 30_000 {
+		paths = append(paths, fmt.Sprintf("%05d", index))
+	}
+	for _, fileCount := range []int{0, len(paths)} {
+		manifest, err = parseManifest(formatManifest(paths[:fileCount]...))
+		require.NoError(t, err)
+		require.Len(t, manifest.Files, fileCount)
+	}
+
+	valid := formatManifest("a", "b")
+	for length := range len(valid) {
+		_, err := parseManifest(valid[:length])
+		require.ErrorIs(t, err, ErrInvalidManifest, "truncated to %d bytes", length)
+	}
+	for encoded, expectedMessage := range map[string]string{
+		`{"format_version":1}`:                       "is missing",
+		`{"format_version":1,"files":[],"files":[]}`: "is repeated",
+		string(valid) + "{}":                         "follows the manifest",
+		string(formatManifest("a", "a.bai", "a/b")):  "both a file and a directory",
+	} {
+		_, err := parseManifest([]byte(encoded))
+		require.ErrorIs(t, err, ErrInvalidManifest)
+		require.ErrorContains(t, err, expectedMessage)
+	}
+}
+
+func TestMalformedManifestIsRefusedInBoundedMemory(t *testing.T) {
+	const inputBytes, maxAllocatedBytes = 32 << 20, 16 << 20
+	for _, parts := range [][3]string{
+		{`"files":[`, `{},`, `{}]}`},
+		{`"files":[{"version":1,"path":"`, `a`, `"}]}`},
+		{`"files":[`, ` `, `{}]}`},
+		{`"unknown":[`, `0,`, `0]}`},
+	} {
+		encoded := []byte(`{"format_version":1,` + parts[0] + strings.Repeat(parts[1], inputBytes/len(parts[1])) + parts[2])
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := parseManifest(encoded)
+		runtime.ReadMemStats(&after)
+		require.ErrorIs(t, err, ErrInvalidManifest, parts)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(maxAllocatedBytes), parts)
+	}
 }

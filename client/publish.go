@@ -2,21 +2,14 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
-
-	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // PublishOptions are the options of Publish.
@@ -32,19 +25,26 @@ type publication struct {
 	client                    *Client
 	directory, bucket, prefix string
 	options                   PublishOptions
-	files                     []ManifestFile
-	uploadedCount             atomic.Int64
+	// scanned is the last scan of the directory. files has the same paths, with the stored content.
+	scanned []scannedFile
+	files   []ManifestFile
+	// isResumed is set once a key was found to exist. From then on, each upload follows a lookup.
+	isResumed     atomic.Bool
+	uploadedCount atomic.Int64
 }
 
-// Publish stores each file under directory as PREFIX/PATH, and then commits
-// PREFIX/manifest.json. Repeating it resumes an interrupted call, and changes
-// nothing after a successful one. It needs read and write grants.
+// Publish stores each file under directory as PREFIX/PATH, and then commits PREFIX/manifest.json.
+// Success means that the manifest lists exactly the directory's files, and that each is stored.
+// Repeating it resumes an interrupted call, and restores deleted objects. It needs read and write grants.
 //
-// Publish never overwrites an object. If the prefix holds other content, or a
-// manifest of other files, it fails with ErrPreconditionFailed.
-func (c *Client) Publish(ctx context.Context, directory, bucket, prefix string, options PublishOptions) (RunInfo, error) {
+// It refuses a directory without files, and fails with ErrFileChanged if the directory changes during the call.
+// It never overwrites an object: if the prefix holds other content, or a manifest of other files,
+// it fails with ErrPreconditionFailed.
+func (c *Client) Publish(
+	ctx context.Context, directory, bucket, prefix string, options PublishOptions,
+) (RunInfo, error) {
 	p := &publication{client: c, directory: directory, bucket: bucket, prefix: prefix, options: options}
-	run, err := p.run(ctx)
+	run, err := p.publishRun(ctx)
 	if err != nil {
 		return RunInfo{}, wrapError("publish", bucket, prefix, err)
 	}
@@ -52,147 +52,209 @@ func (c *Client) Publish(ctx context.Context, directory, bucket, prefix string, 
 	return run, nil
 }
 
-func (p *publication) run(ctx context.Context) (RunInfo, error) {
-	if err := p.findFiles(); err != nil {
+func (p *publication) publishRun(ctx context.Context) (RunInfo, error) {
+	var err error
+	p.scanned, err = p.scanDirectory(ctx)
+	if err != nil {
 		return RunInfo{}, err
+	}
+	if len(p.scanned) == 0 {
+		return RunInfo{}, fmt.Errorf("%w: directory %s is empty: it holds no files", ErrInvalidArgument, p.directory)
 	}
 	published, err := p.client.readManifest(ctx, p.bucket, p.prefix)
-	if err == nil {
-		return published, p.compareFiles(ctx, published.Manifest)
-	} else if !errors.Is(err, ErrNotFound) {
+	if errors.Is(err, ErrNotFound) {
+		return p.createRun(ctx)
+	}
+	if err != nil {
 		return RunInfo{}, err
 	}
+	return published, p.restoreRun(ctx, published.Manifest)
+}
+
+func (p *publication) createRun(ctx context.Context) (RunInfo, error) {
+	p.files = make([]ManifestFile, len(p.scanned))
+	for index, file := range p.scanned {
+		p.files[index] = ManifestFile{Path: file.path, Size: file.state.Size}
+	}
 	if err := processFiles(ctx, p.files, p.options.Concurrency, p.options.Progress, p.storeFile); err != nil {
+		return RunInfo{}, err
+	}
+	if err := p.verifyRun(ctx); err != nil {
 		return RunInfo{}, err
 	}
 	return p.commitManifest(ctx)
 }
 
-// findFiles lists the regular files, and the symbolic links to regular files.
-func (p *publication) findFiles() error {
-	p.files = []ManifestFile{}
-	err := fs.WalkDir(os.DirFS(p.directory), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		info, err := os.Stat(p.getLocalPath(path))
-		switch {
-		case err != nil:
-			return err
-		case !info.Mode().IsRegular():
-			return fmt.Errorf("%w: %s is not a regular file", ErrInvalidArgument, path)
-		case path == ManifestName:
-			return fmt.Errorf("%w: the name %s is reserved for the run's manifest", ErrInvalidArgument, path)
-		}
-		if err := protocol.ValidateKey(joinKey(p.prefix, path)); err != nil {
-			return fmt.Errorf("%q: %w", path, convertInvalid(err))
-		}
-		p.files = append(p.files, ManifestFile{Path: path, Size: info.Size()})
-		return nil
-	})
-	if err != nil {
-		return fmt.Errorf("read directory %s: %w", p.directory, err)
+// restoreRun checks that the directory has the content of a published manifest, and uploads the missing objects.
+func (p *publication) restoreRun(ctx context.Context, published Manifest) error {
+	onlyLocal, onlyPublished := findPathDifference(p.scanned, published.Files)
+	switch {
+	case onlyLocal != "":
+		return fmt.Errorf("%w: the prefix is already published, without %q", ErrPreconditionFailed, onlyLocal)
+	case onlyPublished != "":
+		return fmt.Errorf("%w: the prefix is already published, with %q, which %s lacks",
+			ErrPreconditionFailed, onlyPublished, p.directory)
 	}
-	slices.SortFunc(p.files, func(a, b ManifestFile) int { return cmp.Compare(a.Path, b.Path) })
-	return nil
+	p.files = slices.Clone(published.Files)
+	restoreFile := func(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
+		if err := p.compareFile(ctx, *file, "the prefix is already published, so use a new one"); err != nil {
+			return err
+		}
+		// The manifest may be a copy, whose versions belong to other keys.
+		file.Version = 0
+		return p.ensureStored(ctx, file, addBytes)
+	}
+	if err := processFiles(ctx, p.files, p.options.Concurrency, p.options.Progress, restoreFile); err != nil {
+		return err
+	}
+	return p.verifyRun(ctx)
 }
 
-func (p *publication) getLocalPath(path string) string {
-	return filepath.Join(p.directory, filepath.FromSlash(path))
+// verifyRun checks the objects and then the directory again, since hours may have passed since the first file.
+func (p *publication) verifyRun(ctx context.Context) error {
+	if err := processFiles(ctx, p.files, p.options.Concurrency, nil, p.ensureStored); err != nil {
+		return err
+	}
+	return p.verifyDirectory(ctx)
 }
 
 // storeFile uploads a file if its key is absent, accepts an object with the same
 // content, and completes the file's entry. A differing object may belong to a
 // manifest that another publisher is about to commit, so it is never replaced.
 func (p *publication) storeFile(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
-	key := joinKey(p.prefix, file.Path)
-	info, err := p.client.Stat(ctx, p.bucket, key)
-	isUploaded := false
-	if errors.Is(err, ErrNotFound) {
-		info, err = p.client.PutFile(ctx, p.bucket, key, p.getLocalPath(file.Path), PutOptions{Condition: Condition{IfAbsent: true}, Progress: addBytes})
-		isUploaded = err == nil
-		if failure, _ := errors.AsType[*Error](err); errors.Is(err, ErrPreconditionFailed) && failure.CurrentVersion != 0 {
-			info, err = p.client.Stat(ctx, p.bucket, key)
-		}
-	}
+	// Under a new prefix, the lookups of small files would cost more than the uploads that they can save.
+	skipsLookup := file.Size < minProbedBytes && !p.isResumed.Load()
+	info, isUploaded, err := p.uploadIfAbsent(ctx, file.Path, skipsLookup, PutOptions{Progress: addBytes})
 	if err != nil {
 		return err
 	}
-	file.Version, file.Size, file.Checksum = info.Version, info.Size, info.Checksum
-	if !isUploaded {
-		return p.compareFile(ctx, *file)
+	*file, err = p.describeObject(ctx, file.Path, info)
+	if err != nil || isUploaded {
+		return err
 	}
-	p.uploadedCount.Add(1)
-	return nil
+	p.isResumed.Store(true)
+	return p.compareFile(ctx, *file, "publish under a new prefix, or delete the object if no publish is running")
 }
 
-// compareFile checks that a local file has the content of the stored one.
-func (p *publication) compareFile(ctx context.Context, stored ManifestFile) error {
-	source, err := openFileSource(p.getLocalPath(stored.Path))
+// ensureStored checks that the key of a complete entry holds its content, and uploads the file if the key is
+// absent. file.Version is 0 or a version that is known to have that content; it becomes the current one.
+func (p *publication) ensureStored(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
+	options := PutOptions{Progress: addBytes, BeforeCommit: func(staged *StagedObject) error {
+		if staged.Checksum() != file.Checksum {
+			return newFileChangedError(p.getLocalPath(file.Path))
+		}
+		return nil
+	}}
+	info, _, err := p.uploadIfAbsent(ctx, file.Path, false, options)
+	if err != nil || info.Version == file.Version {
+		return err
+	}
+	stored, err := p.describeObject(ctx, file.Path, info)
 	if err != nil {
 		return err
 	}
-	defer source.file.Close()
-	if source.initial.Size() == stored.Size {
-		hasher := xxh3.New()
-		for err == nil {
-			if _, err = io.CopyN(hasher, source, maxStripeBytes); err == nil {
-				err = convertError(ctx, ctx.Err(), ErrUnavailable)
-			}
-		}
-		if !errors.Is(err, io.EOF) {
-			return err
-		}
-		if hasher.Sum128().Bytes() == stored.Checksum {
-			return nil
-		}
+	if !stored.hasSameContent(*file) {
+		return p.newConflictError(stored, "delete the object and publish again to restore it")
 	}
-	err = fmt.Errorf("%w: the key holds other content than %s; publish under a new prefix", ErrPreconditionFailed, source.file.Name())
-	return &Error{Operation: "publish", Bucket: p.bucket, Key: joinKey(p.prefix, stored.Path), CurrentVersion: stored.Version, Err: err}
-}
-
-// compareFiles checks that the directory holds exactly the files of a published manifest.
-func (p *publication) compareFiles(ctx context.Context, published Manifest) error {
-	if err := p.comparePaths(published); err != nil {
-		return err
-	}
-	return processFiles(ctx, published.Files, p.options.Concurrency, p.options.Progress, func(ctx context.Context, file *ManifestFile, _ func(int64)) error {
-		return p.compareFile(ctx, *file)
-	})
-}
-
-func (p *publication) comparePaths(published Manifest) error {
-	local, stored := p.files, published.Files
-	for len(local) > 0 && len(stored) > 0 && local[0].Path == stored[0].Path {
-		local, stored = local[1:], stored[1:]
-	}
-	switch {
-	case len(local) > 0 && (len(stored) == 0 || local[0].Path < stored[0].Path):
-		return fmt.Errorf("%w: the prefix is already published, without %q", ErrPreconditionFailed, local[0].Path)
-	case len(stored) > 0:
-		return fmt.Errorf("%w: the prefix is already published, with %q, which %s lacks", ErrPreconditionFailed, stored[0].Path, p.directory)
-	}
+	file.Version = stored.Version
 	return nil
+}
+
+// uploadIfAbsent returns the object at the key of path, which it creates from the local file if there is none.
+func (p *publication) uploadIfAbsent(
+	ctx context.Context, path string, skipsLookup bool, options PutOptions,
+) (info ObjectInfo, isUploaded bool, err error) {
+	key := joinKey(p.prefix, path)
+	if !skipsLookup {
+		info, err = p.client.Stat(ctx, p.bucket, key)
+		if !errors.Is(err, ErrNotFound) {
+			return info, false, err
+		}
+	}
+	options.IfAbsent = true
+	info, err = p.client.PutFile(ctx, p.bucket, key, p.getLocalPath(path), options)
+	if err == nil {
+		p.uploadedCount.Add(1)
+		return info, true, nil
+	}
+	if !isKeyOccupied(err) {
+		return ObjectInfo{}, false, explainWriteOnce(err)
+	}
+	info, err = p.client.Stat(ctx, p.bucket, key)
+	return info, false, err
+}
+
+// isKeyOccupied reports whether a put with IfAbsent failed because the key has a version.
+func isKeyOccupied(err error) bool {
+	failure, isWrapped := errors.AsType[*Error](err)
+	return isWrapped && errors.Is(err, ErrPreconditionFailed) && failure.CurrentVersion != 0
+}
+
+// explainWriteOnce adds the only reason for which IfAbsent fails on an absent key.
+func explainWriteOnce(err error) error {
+	failure, isWrapped := errors.AsType[*Error](err)
+	if isWrapped && errors.Is(err, ErrPreconditionFailed) {
+		failure.Err = fmt.Errorf("%w, but was deleted from a write-once bucket; publish under a new prefix", failure.Err)
+	}
+	return err
+}
+
+// describeObject returns the manifest entry of an object. It reads a multipart
+// object, whose stored checksum is not that of its content.
+func (p *publication) describeObject(ctx context.Context, path string, info ObjectInfo) (ManifestFile, error) {
+	file := ManifestFile{Path: path, Version: info.Version, Size: info.Size, Checksum: info.Checksum}
+	if info.PartCount == 0 {
+		return file, nil
+	}
+	reader, err := p.client.Get(ctx, info.Bucket, info.Key, GetOptions{IfVersion: info.Version})
+	if err != nil {
+		return file, err
+	}
+	defer reader.Close()
+	hasher := xxh3.New()
+	_, err = reader.WriteTo(hasher)
+	file.Checksum = hasher.Sum128().Bytes()
+	return file, err
+}
+
+// compareFile checks that a local file has the content of stored. advice ends the error's message.
+func (p *publication) compareFile(ctx context.Context, stored ManifestFile, advice string) error {
+	isEqual, err := hasFileContent(ctx, p.getLocalPath(stored.Path), stored)
+	if err == nil && !isEqual {
+		return p.newConflictError(stored, advice)
+	}
+	return err
+}
+
+func (p *publication) newConflictError(stored ManifestFile, advice string) error {
+	key := joinKey(p.prefix, stored.Path)
+	path := p.getLocalPath(stored.Path)
+	err := fmt.Errorf("%w: the key holds other content than %s; %s", ErrPreconditionFailed, path, advice)
+	return &Error{Operation: "publish", Bucket: p.bucket, Key: key, CurrentVersion: stored.Version, Err: err}
 }
 
 func (p *publication) commitManifest(ctx context.Context) (RunInfo, error) {
 	manifest := Manifest{FormatVersion: manifestFormatVersion, Files: p.files}
-	encoded, err := json.Marshal(manifest)
-	if err != nil {
+	var encoded bytes.Buffer
+	if err := json.NewEncoder(&encoded).Encode(manifest); err != nil {
 		return RunInfo{}, err
 	}
-	if encoded = append(encoded, '\n'); len(encoded) > maxManifestBytes {
-		return RunInfo{}, fmt.Errorf("%w: the manifest of %d files has %d bytes, the limit is %d", ErrInvalidArgument, len(p.files), len(encoded), maxManifestBytes)
+	options := PutOptions{
+		Condition:      Condition{IfAbsent: true},
+		SystemMetadata: map[string]string{"Content-Type": "application/json"},
 	}
-	options := PutOptions{Condition: Condition{IfAbsent: true}, SystemMetadata: map[string]string{"Content-Type": "application/json"}}
-	info, putErr := p.client.Put(ctx, p.bucket, joinKey(p.prefix, ManifestName), bytes.NewReader(encoded), options)
-	if !errors.Is(putErr, ErrPreconditionFailed) {
-		return newRunInfo(manifest, info), putErr
+	key := joinKey(p.prefix, ManifestName)
+	info, putErr := p.client.Put(ctx, p.bucket, key, bytes.NewReader(encoded.Bytes()), options)
+	if !isKeyOccupied(putErr) {
+		return newRunInfo(manifest, info), explainWriteOnce(putErr)
 	}
-	// Another publisher was first. That is a success if it published the same versions.
+	// Another publisher was first. That is a success if it published the same content.
 	published, err := p.client.readManifest(ctx, p.bucket, p.prefix)
-	if errors.Is(err, ErrNotFound) || err == nil && !slices.Equal(published.Manifest.Files, p.files) {
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return RunInfo{}, err
+	}
+	if !slices.EqualFunc(published.Manifest.Files, p.files, ManifestFile.hasSameContent) {
 		return RunInfo{}, putErr
 	}
-	return published, err
+	return published, nil
 }

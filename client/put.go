@@ -14,19 +14,24 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// PutOptions are the options of Put, PutFile and Stage.
+// PutOptions are the options of Put, PutFile, PutCommand and Stage.
 type PutOptions struct {
 	Identity
 	Condition
 	// Size, if positive, is the exact length of the source. Otherwise the length
 	// is taken from the source's Len method, or is unknown.
 	Size int64
+	// HasSize makes a Size of 0 exact too, so that only an empty source is accepted.
+	HasSize bool
 	// SystemMetadata holds HTTP headers and S3 checksums.
 	UserMetadata, SystemMetadata, Tags map[string]string
 	// ETag replaces the default, which is derived from the checksum.
 	ETag string
 	// Progress receives the size of each newly staged piece, possibly from several goroutines.
 	Progress func(byteCount int64)
+	// BeforeCommit is called once the whole source is staged. If it returns an error,
+	// nothing is committed. Stage does not call it.
+	BeforeCommit func(*StagedObject) error
 }
 
 // CommitOptions hold what a caller knows only after it has read the source.
@@ -40,6 +45,7 @@ type CommitOptions struct {
 // Put stores the source, up to its io.EOF, as a new version of the key. After an
 // error nothing is visible, unless the error is ErrOutcomeUnknown or ErrWriteIDExpired.
 //
+// If source is an *os.File of a regular file that changes while it is read, Put fails with ErrFileChanged.
 // If the staged data expires and source is an io.Seeker, Put stages it again.
 func (c *Client) Put(ctx context.Context, bucket, key string, source io.Reader, options PutOptions) (ObjectInfo, error) {
 	seeker, isSeekable := source.(io.Seeker)
@@ -52,6 +58,11 @@ func (c *Client) Put(ctx context.Context, bucket, key string, source io.Reader, 
 	for stageCount := 1; ; stageCount++ {
 		var info ObjectInfo
 		staged, err := (&StagedObject{client: c, options: options, mayProbe: true}).stage(ctx, bucket, key, source)
+		if err == nil && options.BeforeCommit != nil {
+			if err := options.BeforeCommit(staged); err != nil {
+				return ObjectInfo{}, wrapError("put", bucket, key, err)
+			}
+		}
 		if err == nil {
 			info, err = staged.Commit(ctx, CommitOptions{})
 		}
@@ -101,7 +112,7 @@ func (c *Client) Stage(ctx context.Context, bucket, key string, source io.Reader
 }
 
 func (s *StagedObject) stage(ctx context.Context, bucket, key string, source io.Reader) (*StagedObject, error) {
-	if err := s.stageSource(ctx, bucket, key, source); err != nil {
+	if err := s.stageVerifiedSource(ctx, bucket, key, source); err != nil {
 		return nil, wrapError("put", bucket, key, s.convertExpiry(ctx, err))
 	}
 	// A generated write ID is issued only now, so that a long upload does not age it.
@@ -109,6 +120,23 @@ func (s *StagedObject) stage(ctx context.Context, bucket, key string, source io.
 		s.write = s.client.newWrite(s.options.Identity)
 	}
 	return s, nil
+}
+
+// stageVerifiedSource is stageSource, and checks that a regular file did not change meanwhile.
+func (s *StagedObject) stageVerifiedSource(ctx context.Context, bucket, key string, source io.Reader) error {
+	file, err := newFileSource(source)
+	if err != nil {
+		return err
+	}
+	err = s.stageSource(ctx, bucket, key, source)
+	switch {
+	case file != nil && err == nil:
+		return file.verifyUnchanged(ctx, s.checksum)
+	case file != nil && errors.Is(err, ErrSourceSize):
+		_, stateErr := file.checkState()
+		return cmp.Or(stateErr, err)
+	}
+	return err
 }
 
 func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, source io.Reader) (err error) {
@@ -124,6 +152,12 @@ func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, sour
 	reader, err := s.client.newSourceReader(source, s.options.Size)
 	if err != nil {
 		return err
+	}
+	if s.options.HasSize {
+		if s.options.Size < 0 {
+			return fmt.Errorf("%w: size is %d bytes", ErrInvalidArgument, s.options.Size)
+		}
+		reader.expectedSize = s.options.Size
 	}
 	data, err := reader.readFirstStripe(ctx)
 	if err != nil {

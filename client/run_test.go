@@ -154,7 +154,7 @@ func TestFailedDownloadNamesTheFileAndLeavesNothing(t *testing.T) {
 		requireFailure(client.ErrNotFound, "run/manifest.json")
 		_, err := f.store.Publish(f.ctx, writeRun(t, run), bucket, "run", client.PublishOptions{})
 		require.NoError(t, err)
-		f.putData("run/index.tsv", run["index.tsv"].Data)
+		f.putData("run/index.tsv", testutil.GenerateBytes(len(run["index.tsv"].Data)))
 		requireFailure(client.ErrVersionChanged, "run/index.tsv")
 		_, err = f.store.Delete(f.ctx, bucket, "run/index.tsv", client.DeleteOptions{})
 		require.NoError(t, err)

@@ -1,0 +1,129 @@
+// Package localfile handles the user's files on a client machine. It detects changes to a source, and writes
+// a destination so that a failure leaves nothing partial and the destination keeps its access rights.
+//
+// Paths come from users, so they are never cleaned lexically: after a symbolic link, ".." names
+// the parent of the link's target.
+package localfile
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+)
+
+// maxLinkCount is the number of symbolic links that Linux follows in one path.
+const maxLinkCount = 40
+
+// descriptorPattern matches the name of an open file descriptor. It captures the process ID,
+// which is empty on macOS, and the descriptor's number.
+var descriptorPattern = regexp.MustCompile(`^(?:/dev|/proc/(\d+)(?:/task/\d+)?)/fd/(\d+)$`)
+
+// UseFile opens path, calls use and closes the file. The end of ctx interrupts an open, a read or a
+// write that blocks on a FIFO or a terminal; the error is then ctx.Err().
+func UseFile(ctx context.Context, path string, flag int, use func(*os.File) error) error {
+	file, err := openFile(ctx, path, flag)
+	if err != nil {
+		return err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = file.Close() })
+	err = use(file)
+	isOpen := stop()
+	if !isOpen {
+		if errors.Is(err, os.ErrClosed) {
+			return ctx.Err()
+		}
+		return err
+	}
+	closeErr := file.Close()
+	if err == nil && flag != os.O_RDONLY {
+		return closeErr
+	}
+	return err
+}
+
+// openFile is os.OpenFile for an existing file. The open of a FIFO blocks until the other end is
+// opened and cannot be cancelled, so its goroutine may outlive the call.
+func openFile(ctx context.Context, path string, flag int) (*os.File, error) {
+	info, err := os.Stat(path)
+	if err != nil || info.Mode().Type() != fs.ModeNamedPipe {
+		return os.OpenFile(path, flag, 0)
+	}
+	type openResult struct {
+		file *os.File
+		err  error
+	}
+	results := make(chan openResult)
+	go func() {
+		file, err := os.OpenFile(path, flag, 0)
+		select {
+		case results <- openResult{file, err}:
+		case <-ctx.Done():
+			_ = file.Close()
+		}
+	}()
+	select {
+	case result := <-results:
+		return result.file, result.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// splitPath returns the parent of path and its last element, and ignores trailing separators.
+func splitPath(path string) (parent, name string) {
+	parent, name = filepath.Split(strings.TrimRight(path, "/"+string(filepath.Separator)))
+	if parent == "" {
+		return ".", name
+	}
+	return parent, name
+}
+
+// resolveLinks returns the path, free of symbolic links, that a rename must target to replace or create the
+// file that path names. Its parent must exist. It stops at a file descriptor, whose link is not a name to replace.
+func resolveLinks(path string) (string, error) {
+	for range maxLinkCount {
+		parent, name := splitPath(path)
+		parent, err := filepath.EvalSymlinks(parent)
+		if err != nil {
+			return "", err
+		}
+		path = filepath.Join(parent, name)
+		if descriptorPattern.MatchString(path) {
+			return path, nil
+		}
+		info, err := os.Lstat(path)
+		if errors.Is(err, fs.ErrNotExist) || (err == nil && info.Mode().Type() != fs.ModeSymlink) {
+			return path, nil
+		}
+		path, err = os.Readlink(path)
+		if err != nil {
+			return "", err
+		}
+		if !filepath.IsAbs(path) {
+			path = parent + string(filepath.Separator) + path
+		}
+	}
+	return "", &fs.PathError{Op: "resolve", Path: path, Err: syscall.ELOOP}
+}
+
+func syncAndClose(file *os.File, openErr error) error {
+	if openErr != nil {
+		return openErr
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// syncDirectory makes the entries of a directory durable. It succeeds where no process of this user can do
+// that: in a directory without read permission, and on a file system whose directories have no fsync.
+func syncDirectory(path string) error {
+	err := syncAndClose(os.Open(path))
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,129 @@
+package localfile
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// pipeBytes is Linux's default limit for an unprivileged process. A pipe starts with 64 KiB.
+	pipeBytes = 1 << 20
+	// maxAttributeBytes is Linux's limit on an extended attribute, and on the list of their names.
+	maxAttributeBytes = 64 << 10
+	posixACLName      = "system.posix_acl_access"
+)
+
+// EnlargePipe reduces the context switches of a transfer through stream. It has no effect on anything but a pipe.
+func EnlargePipe(stream any) {
+	file, isFile := stream.(syscall.Conn)
+	if !isFile {
+		return
+	}
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = raw.Control(func(descriptor uintptr) { _, _ = unix.FcntlInt(descriptor, unix.F_SETPIPE_SZ, pipeBytes) })
+}
+
+func getChangedUnixNs(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Ctim.Nano() }
+
+// openDescriptor opens a path that matches descriptorPattern for writing. An open on Linux starts at
+// offset 0, so a descriptor of this process is duplicated, and that of another process is appended to.
+func openDescriptor(path string) (*os.File, error) {
+	match := descriptorPattern.FindStringSubmatch(path)
+	// This differs from os.Getpid if /proc belongs to another PID namespace.
+	processID, err := os.Readlink("/proc/self")
+	if err != nil || match[1] != processID {
+		return os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	}
+	descriptor, err := strconv.ParseUint(match[2], 10, 31)
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(duplicate), path), nil
+}
+
+// copyAccessRights gives file the owner, group, ACL, extended attributes and permissions of the file at path.
+func copyAccessRights(file *os.File, path string, existing fs.FileInfo) error {
+	if err := copyOwnership(file, existing); err != nil {
+		return fmt.Errorf("keep the group of %s: %w", path, err)
+	}
+	if err := copyExtendedAttributes(int(file.Fd()), path); err != nil {
+		return fmt.Errorf("keep the ACL of %s: %w", path, err)
+	}
+	created, err := file.Stat()
+	// File systems with fixed permissions refuse chmod.
+	if err != nil || created.Mode().Perm() == existing.Mode().Perm() {
+		return err
+	}
+	return file.Chmod(existing.Mode().Perm())
+}
+
+// copyOwnership keeps the owner if the process is privileged. It fails if the process
+// cannot set the group and the group's permissions differ from those of other users.
+func copyOwnership(file *os.File, existing fs.FileInfo) error {
+	created, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	expected := existing.Sys().(*syscall.Stat_t)
+	actual := created.Sys().(*syscall.Stat_t)
+	if actual.Gid != expected.Gid {
+		err := file.Chown(-1, int(expected.Gid))
+		groupPermissions := (existing.Mode() >> 3) & 0o7
+		otherPermissions := existing.Mode() & 0o7
+		if err != nil && groupPermissions != otherPermissions {
+			return err
+		}
+	}
+	if actual.Uid != expected.Uid {
+		_ = file.Chown(int(expected.Uid), -1)
+	}
+	return nil
+}
+
+// copyExtendedAttributes fails unless it copies the ACL. It copies user attributes and the SELinux label
+// where permitted, and omits attributes that belong to the old content, such as capabilities.
+func copyExtendedAttributes(descriptor int, path string) error {
+	// The new file may have inherited an ACL that the existing one lacks.
+	_, err := unix.Fgetxattr(descriptor, posixACLName, nil)
+	if err == nil {
+		if err := unix.Fremovexattr(descriptor, posixACLName); err != nil {
+			return err
+		}
+	}
+	buffer := make([]byte, maxAttributeBytes)
+	length, err := unix.Listxattr(path, buffer)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	for name := range strings.SplitSeq(string(buffer[:length]), "\x00") {
+		isACL := name == posixACLName || name == "system.nfs4_acl"
+		if !isACL && name != "security.selinux" && !strings.HasPrefix(name, "user.") {
+			continue
+		}
+		length, err := unix.Getxattr(path, name, buffer)
+		if err == nil {
+			err = unix.Fsetxattr(descriptor, name, buffer[:length], 0)
+		}
+		if err != nil && isACL {
+			return fmt.Errorf("copy attribute %s: %w", name, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,21 @@
+//go:build !linux
+
+package localfile
+
+import (
+	"io/fs"
+	"os"
+)
+
+// EnlargePipe has no effect: only Linux can resize a pipe.
+func EnlargePipe(any) {}
+
+func getChangedUnixNs(fs.FileInfo) int64 { return 0 }
+
+// openDescriptor relies on the open of /dev/fd/N, which duplicates the descriptor on macOS and the BSDs.
+func openDescriptor(path string) (*os.File, error) { return os.OpenFile(path, os.O_WRONLY, 0) }
+
+// copyAccessRights copies only the permissions.
+func copyAccessRights(file *os.File, _ string, existing fs.FileInfo) error {
+	return file.Chmod(existing.Mode().Perm())
+}

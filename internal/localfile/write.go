@@ -1,0 +1,80 @@
+package localfile
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+const temporaryFilePrefix = ".cpstore-get-"
+
+// WriteFile calls write with the file that receives the content for path.
+//
+// A regular or absent file is replaced atomically and durably, and keeps its access rights; isTemporary is then
+// true. A symbolic link is followed. A device, a FIFO or a file descriptor such as /dev/stdout is written in place.
+func WriteFile(ctx context.Context, path string, write func(file *os.File, isTemporary bool) error) error {
+	// Unlike resolveLinks, Stat is subject to the kernel's restrictions on following links.
+	existing, err := os.Stat(path)
+	_, name := filepath.Split(path)
+	if err != nil && (name == "" || !errors.Is(err, fs.ErrNotExist)) {
+		return err
+	}
+	if existing != nil && !existing.Mode().IsRegular() {
+		return UseFile(ctx, path, os.O_WRONLY, func(file *os.File) error {
+			err := write(file, false)
+			isBlockDevice := existing.Mode().Type() == fs.ModeDevice
+			if err == nil && isBlockDevice {
+				return file.Sync()
+			}
+			return err
+		})
+	}
+	path, err = resolveLinks(path)
+	if err != nil {
+		return err
+	}
+	if !descriptorPattern.MatchString(path) {
+		return replaceFile(path, existing, func(file *os.File) error { return write(file, true) })
+	}
+	file, err := openDescriptor(path)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(write(file, false), file.Close())
+}
+
+// replaceFile writes a temporary sibling of path and renames it. existing is nil if path is absent.
+func replaceFile(path string, existing fs.FileInfo, write func(*os.File) error) error {
+	directory := filepath.Dir(path)
+	temporaryPath := filepath.Join(directory, temporaryFilePrefix+rand.Text())
+	mode := fs.FileMode(0o666)
+	if existing != nil {
+		// Whoever opened the file before copyAccessRights could read all that is written later.
+		mode = 0o600
+	}
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(temporaryPath)
+	defer file.Close()
+	if existing != nil {
+		if err := copyAccessRights(file, path, existing); err != nil {
+			return err
+		}
+	}
+	if err := write(file); err != nil {
+		return err
+	}
+	if err := syncAndClose(file, nil); err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return syncDirectory(directory)
+}
