@@ -4,12 +4,17 @@ package admin
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
+
+// ErrOutcomeUnknown marks the error of a change that may have taken effect.
+var ErrOutcomeUnknown = errors.New("the change may have been applied")
 
 // Key is an access key. Secret is set by CreateKey only.
 type Key struct {
@@ -42,7 +47,7 @@ func CreateKey(ctx context.Context, router *routing.Router, name string, isAdmin
 	}
 	view, err := router.WaitForView(ctx, epoch)
 	if err != nil {
-		return Key{}, err
+		return Key{}, fmt.Errorf("%w: read the new access key %s: %w", ErrOutcomeUnknown, record.Id, err)
 	}
 	key := ConvertKey(view.Key(record.Id))
 	key.Secret = record.Secret
@@ -97,24 +102,52 @@ func DrainDisk(ctx context.Context, router *routing.Router, diskID uint32) error
 	return err
 }
 
-// UpdateSettings passes a copy of the present settings to modify and stores the result, which it returns.
-// It fails with PRECONDITION_FAILED if another update came in between.
-func UpdateSettings(ctx context.Context, router *routing.Router, modify func(*protocol.Settings)) (*protocol.Settings, error) {
-	view, err := router.Refresh(ctx)
-	if err != nil {
-		return nil, err
+// UpdateSettings passes a copy of the present settings to modify, stores the result if it differs, and returns it.
+// If another update comes in between, it calls modify again, which must therefore set only what it means to change.
+func UpdateSettings(
+	ctx context.Context, router *routing.Router, modify func(*protocol.Settings),
+) (*protocol.Settings, error) {
+	var refusedEpoch uint64
+	var refusal error
+	for {
+		view, err := router.Refresh(ctx)
+		if err != nil {
+			return nil, errors.Join(err, refusal)
+		}
+		current := view.Settings()
+		// A refusal without a concurrent update has another cause, such as the size of the map.
+		if refusal != nil && current.Epoch == refusedEpoch {
+			return nil, refusal
+		}
+		settings := current.CloneVT()
+		modify(settings)
+		settings.Epoch = current.Epoch
+		if settings.EqualVT(current) {
+			return settings, nil
+		}
+		request := &protocol.UpdateSettingsRequest{Settings: settings}
+		_, err = changeMap(ctx, router, protocol.Method_UPDATE_SETTINGS, request)
+		if err == nil {
+			return settings, nil
+		}
+		if errors.Is(refusal, ErrOutcomeUnknown) {
+			err = errors.Join(err, ErrOutcomeUnknown)
+		}
+		if protocol.GetCode(err) != protocol.Code_PRECONDITION_FAILED {
+			return nil, err
+		}
+		refusal = err
+		refusedEpoch = current.Epoch
 	}
-	settings := view.Settings().CloneVT()
-	modify(settings)
-	settings.Epoch = view.Settings().Epoch
-	if _, err := changeMap(ctx, router, protocol.Method_UPDATE_SETTINGS, &protocol.UpdateSettingsRequest{Settings: settings}); err != nil {
-		return nil, err
-	}
-	return settings, nil
 }
 
-func changeMap(ctx context.Context, router *routing.Router, method protocol.Method, request rpc.Message) (epoch uint64, err error) {
+func changeMap(
+	ctx context.Context, router *routing.Router, method protocol.Method, request rpc.Message,
+) (epoch uint64, err error) {
 	change := new(protocol.MapChange)
 	err = router.CallGroup(ctx, protocol.ControlGroupID, rpc.Request{Method: method, Message: request, Response: change})
+	if err != nil && routing.MayHaveTakenEffect(err) {
+		return 0, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
 	return change.Epoch, err
 }

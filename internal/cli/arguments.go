@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/curlew-genomics/cpstore/client"
 )
@@ -48,6 +49,17 @@ func addWriteFlags(command *cobra.Command, identity *client.Identity, condition 
 		identity.WriteID, err = client.ParseWriteID(text)
 		return err
 	})
+}
+
+// validateDurations refuses a negative duration, which would silently mean "no timeout" or "already expired".
+func validateDurations(command *cobra.Command) error {
+	var err error
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if flag.Value.Type() == "duration" && strings.HasPrefix(flag.Value.String(), "-") {
+			err = newUsageError("--%s is %s, expected a duration that is not negative", flag.Name, flag.Value)
+		}
+	})
+	return err
 }
 
 // parseRange parses FIRST-LAST (inclusive), FIRST- or -SUFFIX_LENGTH.

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/admin"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -31,10 +32,36 @@ func newUsageError(format string, arguments ...any) error {
 	return usageError{fmt.Errorf(format, arguments...)}
 }
 
+// adminError is the error of an administrative command. Those return the router's errors, not the client's sentinels.
+type adminError struct {
+	error
+	exitCode int
+}
+
+func (e adminError) Unwrap() error { return e.error }
+
+func classifyAdminError(err error) error {
+	if errors.Is(err, admin.ErrOutcomeUnknown) {
+		return adminError{err, exitOutcomeUnknown}
+	}
+	switch protocol.GetCode(err) {
+	case protocol.Code_NOT_FOUND, protocol.Code_BUCKET_NOT_FOUND:
+		return adminError{err, exitNotFound}
+	case protocol.Code_PRECONDITION_FAILED:
+		return adminError{err, exitPreconditionFailed}
+	case protocol.Code_UNAVAILABLE, protocol.Code_NOT_LEADER, protocol.Code_OVERLOADED, protocol.Code_STALE_MAP:
+		return adminError{err, exitUnavailable}
+	case protocol.Code_OUTCOME_UNKNOWN:
+		// Without admin.ErrOutcomeUnknown, the unanswered request was a read.
+		return adminError{err, exitUnavailable}
+	default:
+		return err
+	}
+}
+
 func getExitCode(err error) int {
 	_, isUsageError := errors.AsType[usageError](err)
-	// Administrative commands return the router's errors.
-	routingError, isRoutingError := errors.AsType[*protocol.Error](err)
+	adminFailure, isAdminError := errors.AsType[adminError](err)
 	switch {
 	case isUsageError:
 		return exitUsage
@@ -48,8 +75,8 @@ func getExitCode(err error) int {
 		return exitPreconditionFailed
 	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrUnreadable), errors.Is(err, client.ErrAttemptExpired):
 		return exitUnavailable
-	case isRoutingError && routingError.Code == protocol.Code_UNAVAILABLE:
-		return exitUnavailable
+	case isAdminError:
+		return adminFailure.exitCode
 	default:
 		return exitFailure
 	}
@@ -63,8 +90,12 @@ func (a *application) reportError(command *cobra.Command, err error) int {
 		fmt.Fprintf(a.stderr, "Usage: %s\nRun '%s --help' for details.\n", command.UseLine(), command.CommandPath())
 	}
 	if failure, ok := errors.AsType[*client.Error](err); ok && errors.Is(err, client.ErrOutcomeUnknown) && !failure.WriteID.IsZero() {
-		fmt.Fprintf(a.stderr, "To settle the write, run: %s\n",
-			shellescape.QuoteCommand([]string{"cpstore", "resolve", failure.Bucket + "/" + failure.Key, failure.WriteID.String()}))
+		commandLine := []string{"cpstore", "resolve", failure.Bucket + "/" + failure.Key, failure.WriteID.String()}
+		// Another cluster, such as that of the environment variable, would answer "aborted".
+		if a.configPath != "" {
+			commandLine = append(commandLine, "--config", a.configPath)
+		}
+		fmt.Fprintf(a.stderr, "To settle the write, run: %s\n", shellescape.QuoteCommand(commandLine))
 	}
 	return exitCode
 }

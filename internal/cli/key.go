@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -44,6 +45,11 @@ func (a *application) newKeyCreateCommand() *cobra.Command {
 		Long:  "Create an access key. Its secret is shown once, or written to --output.",
 		Args:  cobra.ExactArgs(1),
 		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, arguments []string) error {
+			// The configuration is renamed onto outputPath, which would replace a link, a FIFO or a device.
+			existing, err := os.Lstat(outputPath)
+			if err == nil && !existing.Mode().IsRegular() {
+				return newUsageError("--output %s exists and is not a regular file", outputPath)
+			}
 			var grants []admin.Grant
 			for _, bucket := range readBuckets {
 				grants = append(grants, admin.Grant{Bucket: bucket, CanRead: true})
@@ -71,8 +77,8 @@ func (a *application) newKeyCreateCommand() *cobra.Command {
 		}),
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&readBuckets, "read", nil, "grant reading and listing `BUCKET`, or '*' for all; repeatable")
-	flags.StringSliceVar(&writeBuckets, "write", nil, "grant writing and deleting in `BUCKET`, or '*' for all; repeatable")
+	flags.StringArrayVar(&readBuckets, "read", nil, "grant reading and listing `BUCKET`, or '*' for all; repeatable")
+	flags.StringArrayVar(&writeBuckets, "write", nil, "grant writing and deleting in `BUCKET`, or '*' for all; repeatable")
 	flags.BoolVar(&isAdmin, "admin", false, "grant everything, including changes to the cluster")
 	flags.StringVar(&outputPath, "output", "", "write a client configuration with the new key to `FILE`")
 	command.MarkFlagsOneRequired("read", "write", "admin")

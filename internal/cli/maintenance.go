@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"strconv"
 	"strings"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 )
 
@@ -54,18 +56,18 @@ func (a *application) newSettingsCommand() *cobra.Command {
 		Short: "Show the cluster's settings, or change those given as flags",
 		Args:  cobra.NoArgs,
 		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, _ []string) error {
-			view, err := router.Refresh(ctx)
-			if err != nil {
-				return err
-			}
-			current := config.NewSettingsFromProto(view.Settings())
-			if err := loadUnderFlags(flags, func() error { settings = current; return nil }); err != nil {
-				return err
-			}
-			if settings != current {
-				if _, err := admin.UpdateSettings(ctx, router, settings.CopyTo); err != nil {
-					return err
+			var flagErr error
+			_, err := admin.UpdateSettings(ctx, router, func(current *protocol.Settings) {
+				flagErr = loadUnderFlags(flags, func() error {
+					settings = config.NewSettingsFromProto(current)
+					return nil
+				})
+				if flagErr == nil {
+					settings.CopyTo(current)
 				}
+			})
+			if err != nil || flagErr != nil {
+				return errors.Join(err, flagErr)
 			}
 			text, err := toml.Marshal(settings)
 			if err != nil {

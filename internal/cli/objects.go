@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -110,24 +111,6 @@ func (a *application) printListEntry(entry client.ListEntry) error {
 	return a.printResult(newObjectResult(entry.ObjectInfo), "%s %10d %14d  %s", formatTime(entry.ModifiedAt), entry.Version, entry.Size, quoteText(entry.Key))
 }
 
-func (a *application) newRemoveCommand() *cobra.Command {
-	var options client.DeleteOptions
-	command := &cobra.Command{
-		Use:   "rm BUCKET/KEY",
-		Short: "Delete an object; deleting an absent key succeeds",
-		Args:  cobra.ExactArgs(1),
-		RunE: a.runOnObject(0, func(ctx context.Context, store *client.Client, bucket, key string, _ []string) error {
-			outcome, err := store.Delete(ctx, bucket, key, options)
-			if err != nil {
-				return err
-			}
-			return a.printOutcome(bucket, key, outcome)
-		}),
-	}
-	addWriteFlags(command, &options.Identity, &options.Condition)
-	return command
-}
-
 func (a *application) newWaitCommand() *cobra.Command {
 	var afterVersion uint64
 	var timeout time.Duration
@@ -152,7 +135,11 @@ func (a *application) newWaitCommand() *cobra.Command {
 			return a.printObject(info)
 		}),
 	}
-	command.Flags().Uint64Var(&afterVersion, "after-version", 0, "wait for a version above `N`")
+	command.Flags().Func("after-version", "wait for a version above `N`", func(text string) (err error) {
+		// Uint64Var would read a number with a leading zero as octal.
+		afterVersion, err = strconv.ParseUint(text, 10, 64)
+		return err
+	})
 	command.Flags().DurationVar(&timeout, "timeout", 0, "fail after this long (default: never)")
 	return command
 }

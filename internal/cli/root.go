@@ -9,8 +9,6 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"os/signal"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,8 +19,6 @@ import (
 
 const configEnvironmentVariable = "CPSTORE_CONFIG"
 
-var stopSignals = []os.Signal{os.Interrupt, syscall.SIGTERM}
-
 // application holds the global flags and the standard streams.
 type application struct {
 	configPath     string
@@ -30,34 +26,37 @@ type application struct {
 	requestTimeout time.Duration
 	stdin          io.Reader
 	stdout, stderr io.Writer
+	signals        signalState
+	loadConfig     func(path string) (client.Config, error)
 	// hasStarted separates cobra's usage errors from the errors of a running command.
 	hasStarted bool
 }
 
 // Run executes a command line and returns its exit code.
 func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
-	defer stop()
-	// A second signal terminates the process at once.
-	context.AfterFunc(ctx, stop)
+	ctx, signals := startSignalHandler()
+	defer signals.close()
+	app := &application{stdin: stdin, stdout: stdout, stderr: stderr, signals: signals, loadConfig: client.LoadConfig}
+	return app.runCommandLine(ctx, arguments)
+}
 
-	app := &application{stdin: stdin, stdout: stdout, stderr: stderr}
-	root := app.newRootCommand()
+func (a *application) runCommandLine(ctx context.Context, arguments []string) int {
+	root := a.newRootCommand()
 	root.SetArgs(arguments)
-	root.SetOut(stdout)
-	root.SetErr(stderr)
+	root.SetOut(a.stdout)
+	root.SetErr(a.stderr)
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitSuccess
 	}
-	if !app.hasStarted {
+	if !a.hasStarted {
 		err = usageError{err}
 	}
 	// The client reports a cancelled request as unavailable, which a script would retry.
 	if ctx.Err() != nil && (getExitCode(err) == exitUnavailable || getExitCode(err) == exitFailure && errors.Is(err, context.Canceled)) {
 		err = errInterrupted
 	}
-	return app.reportError(command, err)
+	return a.reportError(command, err)
 }
 
 func (a *application) newRootCommand() *cobra.Command {
@@ -69,7 +68,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
 			// Cobra checks these after this hook.
-			err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+			err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups(), validateDurations(command))
 			a.hasStarted = err == nil
 			return err
 		},
@@ -117,7 +116,7 @@ func (a *application) loadClientConfig() (client.Config, error) {
 	if err != nil {
 		return client.Config{}, err
 	}
-	clientConfig, err := client.LoadConfig(path)
+	clientConfig, err := a.loadConfig(path)
 	if err != nil {
 		return client.Config{}, fmt.Errorf("load the client configuration: %w", err)
 	}
@@ -155,7 +154,7 @@ func (a *application) runWithRouter(run func(ctx context.Context, router *routin
 			return err
 		}
 		defer router.Close()
-		return run(command.Context(), router, arguments)
+		return classifyAdminError(run(command.Context(), router, arguments))
 	}
 }
 

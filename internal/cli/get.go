@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/localfile"
+)
+
+func (a *application) newGetCommand() *cobra.Command {
+	var options client.GetOptions
+	command := &cobra.Command{
+		Use:   "get BUCKET/KEY FILE|-",
+		Short: "Write one version of an object to a file or standard output",
+		Args:  cobra.ExactArgs(2),
+		RunE: a.runOnObject(0, func(ctx context.Context, store *client.Client, bucket, key string, arguments []string) error {
+			path := arguments[1]
+			if a.isStandardOutput(path) {
+				path = standardStreamPath
+			}
+			info, err := a.getObject(ctx, store, bucket, key, path, options)
+			// A result line on the standard output would become part of the content.
+			if err != nil || path == standardStreamPath {
+				return err
+			}
+			return a.printObject(info)
+		}),
+	}
+	command.Flags().Func("range", "read bytes `FIRST-LAST` (inclusive), FIRST- or -LENGTH", func(text string) (err error) {
+		options.Range, err = parseRange(text)
+		return err
+	})
+	return command
+}
+
+func (a *application) getObject(ctx context.Context, store *client.Client, bucket, key, path string, options client.GetOptions) (client.ObjectInfo, error) {
+	bar := a.newProgressBar("get")
+	defer bar.close()
+	if path != standardStreamPath {
+		options.Progress = bar.add
+		return store.GetFile(ctx, bucket, key, path, options)
+	}
+	reader, err := store.Get(ctx, bucket, key, options)
+	if err != nil {
+		return client.ObjectInfo{}, err
+	}
+	defer reader.Close()
+	a.signals.terminateOnSignal()
+	localfile.EnlargePipe(a.stdout)
+	output := a.stdout
+	if !isTerminal(output) {
+		_, length := reader.Range()
+		bar.set(0, length)
+		output = io.MultiWriter(output, bar)
+	}
+	_, err = reader.WriteTo(output)
+	return reader.Info(), err
+}
+
+// isStandardOutput reports whether path names the standard output, as /dev/stdout does.
+func (a *application) isStandardOutput(path string) bool {
+	output, isFile := a.stdout.(*os.File)
+	if !isFile {
+		return false
+	}
+	outputInfo, outputErr := output.Stat()
+	pathInfo, pathErr := os.Stat(path)
+	return outputErr == nil && pathErr == nil && os.SameFile(outputInfo, pathInfo)
+}
