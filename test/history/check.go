@@ -34,7 +34,7 @@ func CheckKey(operations []Operation, timeout time.Duration) *Violation {
 		if write.Result != PreconditionFailed {
 			continue
 		}
-		if isConditionMet(write, write.PreviousVersion) {
+		if !isFailureJustified(write, commits) {
 			return NewViolation(OneWinner, "write ID %s failed a condition that version %d meets", write.WriteID, write.PreviousVersion)
 		}
 		write.Version = write.PreviousVersion

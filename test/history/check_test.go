@@ -120,3 +120,35 @@ func TestCheckKeyDecidesHighlyConcurrentHistories(t *testing.T) {
 	stale := append(slices.Clone(operations), newOperation(Get, Found, 199, 199, 1001, 1002))
 	require.Equal(t, Linearizability, CheckKey(stale, time.Minute).Promise)
 }
+
+func TestCheckKeyAppliesTheWriteOnceRule(t *testing.T) {
+	newPut := func(result Result, id byte, version, previousVersion uint64, call int64) Operation {
+		put := newOperation(Put, result, id, version, call, call+1)
+		put.IsWriteOnce = true
+		put.PreviousVersion = previousVersion
+		put.HasPreviousVersion = true
+		return put
+	}
+	first := newPut(Committed, 1, 10, 0, 3)
+	deletion := newOperation(Delete, Committed, 2, 20, 7, 8)
+	for name, test := range map[string]struct {
+		put     Operation
+		isLegal bool
+	}{
+		"failure before the first put": {newPut(PreconditionFailed, 3, 0, 0, 1), false},
+		"failure before the delete":    {newPut(PreconditionFailed, 3, 0, 10, 5), true},
+		"failure after the delete":     {newPut(PreconditionFailed, 3, 0, 0, 9), true},
+		"commit before the delete":     {newPut(Committed, 3, 15, 10, 5), false},
+		"commit after the delete":      {newPut(Committed, 3, 30, 0, 9), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			violation := CheckKey([]Operation{first, deletion, test.put}, 0)
+			if test.isLegal {
+				require.Nil(t, violation)
+				return
+			}
+			require.NotNil(t, violation)
+			require.Equal(t, OneWinner, violation.Promise)
+		})
+	}
+}

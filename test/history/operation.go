@@ -60,6 +60,8 @@ type Operation struct {
 	WriteID client.WriteID `json:"write_id,omitzero"`
 	Size    int64          `json:"size,omitempty"`
 
+	// IsWriteOnce marks a put that must fail if the key has ever existed.
+	IsWriteOnce  bool   `json:"is_write_once,omitempty"`
 	IfAbsent     bool   `json:"if_absent,omitempty"`
 	IfVersion    uint64 `json:"if_version,omitempty"`
 	AfterVersion uint64 `json:"after_version,omitempty"`

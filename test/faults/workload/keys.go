@@ -25,6 +25,8 @@ const (
 type key struct {
 	name  string
 	group *group
+	// hasDerivedWriteIDs means that the cluster reports other write IDs than those in the history.
+	hasDerivedWriteIDs bool
 	// seenVersion is the version of the latest reply, which conditions and waits name.
 	seenVersion atomic.Uint64
 
@@ -32,10 +34,15 @@ type key struct {
 	operations []history.Operation
 	usedSizes  map[int64]bool
 	// isSettledByID tells for each write ID whether its complete outcome is known.
-	isSettledByID map[client.WriteID]bool
+	isSettledByID  map[client.WriteID]bool
+	finishedWrites []write
 	// newest is the first reply with the highest version.
 	newest history.Operation
 }
+
+func (k *key) getBucketName() string { return k.group.bucket.name }
+
+func (k *key) getPath() string { return k.getBucketName() + "/" + k.name }
 
 // reserveSize returns the first size from size on that no other put of the key has.
 func (k *key) reserveSize(size int64) int64 {
@@ -48,9 +55,32 @@ func (k *key) reserveSize(size int64) int64 {
 	return size
 }
 
-// getContent derives a put's bytes from its write ID, so a reader can verify any range.
+// getContent derives a put's bytes from what a reader learns about it, so the reader can verify any range.
 func (k *key) getContent(writeID client.WriteID, size int64) payload.Value {
-	return payload.Value{KeyHash: xxh3.HashString(k.name), Seed: xxh3.Hash(writeID[:]), Size: size}
+	seed := xxh3.Hash(writeID[:])
+	if k.hasDerivedWriteIDs {
+		seed = uint64(size)
+	}
+	return payload.Value{KeyHash: xxh3.HashString(k.name), Seed: seed, Size: size}
+}
+
+func (k *key) addFinishedWrite(finished write) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.finishedWrites = append(k.finishedWrites, finished)
+}
+
+// pickSettledWrite draws a finished write, more often a recent one. isFound is false if its outcome is unknown.
+func (k *key) pickSettledWrite(random *rand.Rand) (picked write, isFound bool) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	writeCount := len(k.finishedWrites)
+	if writeCount == 0 {
+		return write{}, false
+	}
+	laterCount := int(float64(writeCount) * math.Pow(random.Float64(), 3))
+	picked = k.finishedWrites[writeCount-1-laterCount]
+	return picked, k.isSettledByID[picked.WriteID]
 }
 
 // trackWrite notes a reply about a write ID, and reports whether it is the first.
@@ -77,6 +107,7 @@ func (k *key) getOperations() []history.Operation {
 // group is the keys under one prefix. It is hot for a number of calls, then cold for
 // a while, and then retired, which bounds the histories and the stored bytes.
 type group struct {
+	bucket *bucket
 	prefix string
 	keys   [keysPerGroup]*key
 	// remainingCallCount is guarded by keySpace.mutex.
@@ -88,6 +119,8 @@ type group struct {
 type keySpace struct {
 	prefix            string
 	maxColdGroupCount int
+	// hotBuckets has the bucket of each element of hotGroups.
+	hotBuckets [hotGroupCount]*bucket
 
 	mutex      sync.Mutex
 	hotGroups  [hotGroupCount]*group
@@ -95,9 +128,16 @@ type keySpace struct {
 	groupCount int
 }
 
-func (s *keySpace) newGroupLocked(random *rand.Rand) *group {
+// newPrivateGroup returns a group that acquireKey does not hand out.
+func (s *keySpace) newPrivateGroup(parent *bucket) *group {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.newGroupLocked(parent)
+}
+
+func (s *keySpace) newGroupLocked(parent *bucket) *group {
 	s.groupCount++
-	created := &group{prefix: fmt.Sprintf("%s%07d/", s.prefix, s.groupCount), remainingCallCount: 16 << random.IntN(8)}
+	created := &group{bucket: parent, prefix: fmt.Sprintf("%s%07d/", s.prefix, s.groupCount)}
 	for index := range created.keys {
 		created.keys[index] = &key{
 			name: fmt.Sprintf("%sk%d", created.prefix, index), group: created, usedSizes: map[int64]bool{}, isSettledByID: map[client.WriteID]bool{},
@@ -114,9 +154,12 @@ func (s *keySpace) acquireKey(random *rand.Rand, zipf *rand.Zipf) (acquired *key
 	if isCold = len(s.coldGroups) > 0 && random.IntN(8) == 0; isCold {
 		chosen = s.coldGroups[random.IntN(len(s.coldGroups))]
 	} else {
-		slot := &s.hotGroups[zipf.Uint64()%hotGroupCount]
+		slotIndex := zipf.Uint64() % hotGroupCount
+		slot := &s.hotGroups[slotIndex]
 		if *slot == nil {
-			*slot = s.newGroupLocked(random)
+			parent := s.hotBuckets[slotIndex]
+			*slot = s.newGroupLocked(parent)
+			(*slot).remainingCallCount = parent.drawHotCallCount(random)
 		}
 		chosen = *slot
 		if chosen.remainingCallCount--; chosen.remainingCallCount == 0 {

@@ -20,9 +20,12 @@ func (w *Workload) recordLookup(k *key, variant string, operation history.Operat
 	switch operation.Result = history.Unknown; {
 	case err == nil:
 		operation.Result, operation.Version, operation.WriteID, operation.Size = history.Found, info.Version, info.WriteID, info.Size
+		if k.hasDerivedWriteIDs {
+			operation.WriteID = client.WriteID{}
+		}
 	case errors.Is(err, client.ErrNotFound) && operation.Kind != history.Wait:
 		operation.Result = history.Absent
-	case !errors.Is(err, client.ErrInvalidRange):
+	case !isAnyOf(err, client.ErrInvalidRange, errRangeRefused):
 		w.checkReadError(k, time.UnixMilli(operation.CallUnixMs), false, err)
 	}
 	w.recordCall(k, variant, operation, err)
@@ -59,7 +62,7 @@ func (w *Workload) runRead(random *rand.Rand, k *key, byteRange *client.Range) {
 // readObject gets an object or a range, and verifies every byte. An absent key is no error.
 func (w *Workload) readObject(ctx context.Context, target store, k *key, byteRange *client.Range) (isFound bool, err error) {
 	start, operation := time.Now(), w.startCall(history.Operation{Kind: history.Get}, target)
-	info, body, err := target.open(ctx, k.name, byteRange)
+	info, body, err := target.open(ctx, k, byteRange)
 	variant, offset, end := "get", int64(0), info.Size
 	if byteRange != nil {
 		variant, offset, end = "range get", byteRange.Offset, min(byteRange.Offset+byteRange.Length, info.Size)
@@ -98,7 +101,7 @@ func (w *Workload) runSlowRead(random *rand.Rand, k *key) {
 	ctx, cancel := context.WithTimeout(caller.ctx, MaxHoldFactor*lease+longTimeout)
 	defer cancel()
 	start, operation := time.Now(), w.startCall(history.Operation{Kind: history.Get}, caller.native)
-	reader, err := caller.native.Get(ctx, w.options.Bucket, k.name, client.GetOptions{})
+	reader, err := caller.native.Get(ctx, k.getBucketName(), k.name, client.GetOptions{})
 	var info client.ObjectInfo
 	if err == nil {
 		defer reader.Close()
@@ -128,7 +131,7 @@ func (w *Workload) runSlowRead(random *rand.Rand, k *key) {
 
 func (w *Workload) statKey(ctx context.Context, target store, k *key) history.Result {
 	operation := w.startCall(history.Operation{Kind: history.Stat}, target)
-	info, err := target.stat(ctx, k.name)
+	info, err := target.stat(ctx, k)
 	return w.recordLookup(k, "stat", operation, info, err)
 }
 
@@ -137,7 +140,7 @@ func (w *Workload) runWait(random *rand.Rand, k *key) {
 	ctx, cancel := context.WithTimeout(caller.ctx, time.Second+10*w.options.ThinkTime)
 	defer cancel()
 	operation := w.startCall(history.Operation{Kind: history.Wait, AfterVersion: k.seenVersion.Load()}, caller.native)
-	info, err := caller.native.Wait(ctx, w.options.Bucket, k.name, operation.AfterVersion)
+	info, err := caller.native.Wait(ctx, k.getBucketName(), k.name, operation.AfterVersion)
 	w.recordLookup(k, "wait", operation, info, err)
 }
 
@@ -148,7 +151,7 @@ func (w *Workload) listPage(ctx context.Context, random *rand.Rand, target store
 		keys, options.StartAfter = keys[skippedCount:], keys[skippedCount-1].name
 	}
 	operation := w.startCall(history.Operation{Kind: history.List}, target)
-	page, err := target.list(ctx, options)
+	page, err := target.list(ctx, listed.bucket.name, options)
 	if err != nil {
 		w.recordLookup(keys[0], "list", operation, client.ObjectInfo{}, err)
 		return

@@ -106,17 +106,26 @@ func (w *Workload) retireGroup(random *rand.Rand, retired *group) error {
 	return nil
 }
 
-// finishGroups calls finish for each remaining group until it succeeds or finalTimeout has passed.
-func (w *Workload) finishGroups(finish func(*rand.Rand, *group) error) {
+// retryFinalCall repeats call until it succeeds, finalTimeout has passed or the run has failed.
+func (w *Workload) retryFinalCall(call func() error) error {
+	deadline := time.Now().Add(finalTimeout)
+	for {
+		err := call()
+		if err == nil || time.Now().After(deadline) || w.HasViolation() {
+			return err
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+// finishGroups requires that finish succeeds for each group within finalTimeout.
+func (w *Workload) finishGroups(groups []*group, finish func(*rand.Rand, *group) error) {
 	var calls errgroup.Group
 	calls.SetLimit(finalConcurrency)
-	for index, remaining := range w.keys.listGroups() {
+	for index, remaining := range groups {
 		calls.Go(func() error {
-			random, start := rand.New(rand.NewPCG(w.options.Seed, uint64(index))), time.Now()
-			err := finish(random, remaining)
-			for ; err != nil && time.Since(start) < finalTimeout && !w.HasViolation(); err = finish(random, remaining) {
-				time.Sleep(time.Second)
-			}
+			random := rand.New(rand.NewPCG(w.options.Seed, uint64(index)))
+			err := w.retryFinalCall(func() error { return finish(random, remaining) })
 			if err == nil {
 				return nil
 			}
@@ -134,8 +143,10 @@ func (w *Workload) finishGroups(finish func(*rand.Rand, *group) error) {
 
 // VerifyObjects resolves the open writes and reads every remaining object. It requires Stop, and returns the object count.
 func (w *Workload) VerifyObjects() int64 {
+	w.removeBucket(w.buckets.sequences)
 	var objectCount atomic.Int64
-	w.finishGroups(func(random *rand.Rand, verified *group) error {
+	objectCount.Add(1) // pinnedKey
+	w.finishGroups(w.keys.listGroups(), func(random *rand.Rand, verified *group) error {
 		presentKeys, err := w.verifyGroup(random, verified)
 		objectCount.Add(int64(len(presentKeys)))
 		return err
@@ -143,10 +154,12 @@ func (w *Workload) VerifyObjects() int64 {
 	return objectCount.Load()
 }
 
-// RetireObjects deletes every remaining object and upload, and checks the remaining histories. It requires Stop.
+// RetireObjects deletes every remaining object and upload and the run's own buckets, and checks the remaining
+// histories. It requires Stop.
 func (w *Workload) RetireObjects() {
-	w.finishGroups(w.retireGroup)
+	w.finishGroups(w.keys.listGroups(), w.retireGroup)
 	w.goroutines.Wait()
+	w.removeWriteOnceBucket()
 	if err := w.abortUploads(w.sessions[0].Load()); err != nil {
 		w.AddViolation(history.Progress, "abort the unfinished uploads: %v", err)
 	}

@@ -49,9 +49,9 @@ func (w *Workload) newSession(name string) (*session, error) {
 		},
 	}
 	return &session{
-		native: nativeStore{Client: native, name: name, bucket: w.options.Bucket},
+		native: nativeStore{Client: native, name: name},
 		s3: s3Store{
-			name: name + "/s3", bucket: w.options.Bucket, endpoints: w.options.S3Endpoints, transport: transport,
+			name: name + "/s3", endpoints: w.options.S3Endpoints, transport: transport,
 			signer: sigv4.NewSigner(config.AccessKey, config.SecretKey, "us-east-1"), wallClock: config.WallClock,
 		},
 		ctx: ctx,

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/s3/sigv4"
 )
@@ -24,21 +26,26 @@ const (
 	ifVersionHeader = "X-Cpstore-If-Version"
 )
 
+// errRangeRefused is status 412 for a range that could continue a read of another version.
+var errRangeRefused = errors.New("range refused after an overwrite")
+
 // s3Store sends each request to a random gateway, so one upload or write ID meets several.
 type s3Store struct {
-	name, bucket string
-	endpoints    []*url.URL
-	transport    *http.Transport
-	signer       *sigv4.Signer
-	wallClock    func() time.Time
+	name      string
+	endpoints []*url.URL
+	transport *http.Transport
+	signer    *sigv4.Signer
+	wallClock func() time.Time
+	// sdkHeader, if not nil, identifies each write in place of its write ID.
+	sdkHeader http.Header
 }
 
 type s3Request struct {
-	method, key string
-	query       url.Values
-	header      http.Header
-	body        io.Reader
-	size        int64
+	method, path string
+	query        url.Values
+	header       http.Header
+	body         io.Reader
+	size         int64
 	// document, if not nil, receives the XML of a successful response.
 	document any
 }
@@ -48,7 +55,8 @@ func (s s3Store) getName() string { return s.name }
 // start returns a successful response, whose body the caller closes.
 func (s s3Store) start(ctx context.Context, call s3Request) (*http.Response, error) {
 	target := *s.endpoints[rand.IntN(len(s.endpoints))]
-	target.Path, target.RawQuery = strings.TrimSuffix("/"+s.bucket+"/"+call.key, "/"), call.query.Encode()
+	target.Path = "/" + call.path
+	target.RawQuery = call.query.Encode()
 	request := &http.Request{Method: call.method, URL: &target, Host: target.Host, Header: call.header, ContentLength: call.size}
 	if request.Header == nil {
 		request.Header = http.Header{}
@@ -109,6 +117,8 @@ func classifyResponse(method string, statusCode int, body string) error {
 		return client.ErrNotFound
 	case strings.Contains(body, client.ErrWriteAborted.Error()):
 		return client.ErrWriteAborted
+	case strings.Contains(body, "NoSuchBucket"):
+		return client.ErrBucketNotFound
 	case strings.Contains(body, "NoSuchUpload"):
 		return client.ErrUploadNotFound
 	case strings.Contains(body, "RequestTimeTooSkewed"), statusCode == http.StatusForbidden && method == http.MethodHead,
@@ -118,8 +128,11 @@ func classifyResponse(method string, statusCode int, body string) error {
 	return errors.New("unexpected response")
 }
 
-func newWriteHeader(identity client.Identity, condition client.Condition) http.Header {
+func (s s3Store) newWriteHeader(identity client.Identity, condition client.Condition) http.Header {
 	header := http.Header{writeIDHeader: {identity.WriteID.String()}}
+	if s.sdkHeader != nil {
+		header = s.sdkHeader.Clone()
+	}
 	if condition.IfAbsent {
 		header.Set("If-None-Match", "*")
 	}
@@ -138,21 +151,24 @@ func (s s3Store) sendWrite(ctx context.Context, call s3Request) (uint64, error) 
 	return strconv.ParseUint(header.Get(versionHeader), 10, 64)
 }
 
-func (s s3Store) put(ctx context.Context, key string, source io.Reader, options client.PutOptions) (uint64, error) {
-	return s.sendWrite(ctx, s3Request{method: http.MethodPut, key: key, header: newWriteHeader(options.Identity, options.Condition), body: source, size: options.Size})
+func (s s3Store) put(ctx context.Context, k *key, source io.Reader, options client.PutOptions) (uint64, error) {
+	return s.sendWrite(ctx, s3Request{
+		method: http.MethodPut, path: k.getPath(), header: s.newWriteHeader(options.Identity, options.Condition),
+		body: source, size: options.Size,
+	})
 }
 
-func (s s3Store) putParts(ctx context.Context, key string, parts []*io.SectionReader, options client.PutOptions) (uint64, error) {
+func (s s3Store) putParts(ctx context.Context, k *key, parts []*io.SectionReader, options client.PutOptions) (uint64, error) {
 	var upload struct {
 		ID string `xml:"UploadId"`
 	}
-	if _, err := s.send(ctx, s3Request{method: http.MethodPost, key: key, query: url.Values{"uploads": {""}}, document: &upload}); err != nil {
+	if _, err := s.send(ctx, s3Request{method: http.MethodPost, path: k.getPath(), query: url.Values{"uploads": {""}}, document: &upload}); err != nil {
 		return 0, err
 	}
 	document := "<CompleteMultipartUpload>"
 	for index, part := range parts {
 		query := url.Values{"uploadId": {upload.ID}, "partNumber": {strconv.Itoa(index + 1)}}
-		header, err := s.send(ctx, s3Request{method: http.MethodPut, key: key, query: query, body: part, size: part.Size()})
+		header, err := s.send(ctx, s3Request{method: http.MethodPut, path: k.getPath(), query: query, body: part, size: part.Size()})
 		if err != nil {
 			return 0, err
 		}
@@ -160,13 +176,14 @@ func (s s3Store) putParts(ctx context.Context, key string, parts []*io.SectionRe
 	}
 	body := strings.NewReader(document + "</CompleteMultipartUpload>")
 	return s.sendWrite(ctx, s3Request{
-		method: http.MethodPost, key: key, query: url.Values{"uploadId": {upload.ID}},
-		header: newWriteHeader(options.Identity, options.Condition), body: body, size: body.Size(),
+		method: http.MethodPost, path: k.getPath(), query: url.Values{"uploadId": {upload.ID}},
+		header: s.newWriteHeader(options.Identity, options.Condition), body: body, size: body.Size(),
 	})
 }
 
-func (s s3Store) remove(ctx context.Context, key string, options client.DeleteOptions) (client.Outcome, error) {
-	version, err := s.sendWrite(ctx, s3Request{method: http.MethodDelete, key: key, header: newWriteHeader(options.Identity, options.Condition)})
+func (s s3Store) remove(ctx context.Context, k *key, options client.DeleteOptions) (client.Outcome, error) {
+	header := s.newWriteHeader(options.Identity, options.Condition)
+	version, err := s.sendWrite(ctx, s3Request{method: http.MethodDelete, path: k.getPath(), header: header})
 	return client.Outcome{Version: version}, err
 }
 
@@ -176,17 +193,21 @@ func parseObjectInfo(header http.Header) (info client.ObjectInfo, err error) {
 		sizeText = totalText
 	}
 	if _, err = fmt.Sscan(header.Get(versionHeader)+" "+sizeText, &info.Version, &info.Size); err == nil {
-		info.WriteID, err = client.ParseWriteID(header.Get(writeIDHeader))
+		// client.ParseWriteID refuses a derived ID.
+		err = (*uuid.UUID)(&info.WriteID).UnmarshalText([]byte(header.Get(writeIDHeader)))
 	}
 	return info, err
 }
 
-func (s s3Store) open(ctx context.Context, key string, byteRange *client.Range) (client.ObjectInfo, io.ReadCloser, error) {
+func (s s3Store) open(ctx context.Context, k *key, byteRange *client.Range) (client.ObjectInfo, io.ReadCloser, error) {
 	header := http.Header{}
 	if byteRange != nil {
 		header.Set("Range", fmt.Sprintf("bytes=%d-%d", byteRange.Offset, byteRange.Offset+byteRange.Length-1))
 	}
-	response, err := s.start(ctx, s3Request{method: http.MethodGet, key: key, header: header})
+	response, err := s.start(ctx, s3Request{method: http.MethodGet, path: k.getPath(), header: header})
+	if errors.Is(err, client.ErrPreconditionFailed) && byteRange != nil && byteRange.Offset > 0 {
+		err = errRangeRefused
+	}
 	if err != nil {
 		return client.ObjectInfo{}, nil, err
 	}
@@ -208,20 +229,20 @@ func (b s3Body) Read(data []byte) (int, error) {
 	return count, err
 }
 
-func (s s3Store) stat(ctx context.Context, key string) (client.ObjectInfo, error) {
-	header, err := s.send(ctx, s3Request{method: http.MethodHead, key: key})
+func (s s3Store) stat(ctx context.Context, k *key) (client.ObjectInfo, error) {
+	header, err := s.send(ctx, s3Request{method: http.MethodHead, path: k.getPath()})
 	if err != nil {
 		return client.ObjectInfo{}, err
 	}
 	return parseObjectInfo(header)
 }
 
-func (s s3Store) list(ctx context.Context, options client.ListOptions) (client.Page, error) {
+func (s s3Store) list(ctx context.Context, bucket string, options client.ListOptions) (client.Page, error) {
 	var result struct {
 		IsTruncated bool
 		Contents    []client.ListEntry
 	}
 	query := url.Values{"list-type": {"2"}, "prefix": {options.Prefix}, "start-after": {options.StartAfter}, "max-keys": {strconv.Itoa(options.Limit)}}
-	_, err := s.send(ctx, s3Request{method: http.MethodGet, query: query, document: &result})
+	_, err := s.send(ctx, s3Request{method: http.MethodGet, path: bucket, query: query, document: &result})
 	return client.Page{Entries: result.Contents, IsTruncated: result.IsTruncated}, err
 }

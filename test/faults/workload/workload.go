@@ -3,8 +3,7 @@
 package workload
 
 import (
-	"context"
-	"errors"
+	"math"
 	"math/rand/v2"
 	"net/url"
 	"sync"
@@ -22,7 +21,7 @@ const MaxHoldFactor = 3
 // Options describes a workload.
 type Options struct {
 	Seed uint64
-	// Nobody else may write under Prefix.
+	// Nobody else may write under Prefix. The names of the run's own buckets are derived from both.
 	Bucket, Prefix  string
 	ClientNames     []string
 	NewClientConfig func(clientName string) client.Config
@@ -44,9 +43,10 @@ type Workload struct {
 	recorder
 	options  Options
 	keys     keySpace
+	buckets  bucketSet
 	sessions []atomic.Pointer[session]
 	// Each of these bounds the calls of one kind that run beside the workers.
-	slowReadSlots, heldPutSlots, waitSlots, retirementSlots chan struct{}
+	slowReadSlots, heldPutSlots, waitSlots, sequenceSlots, retirementSlots chan struct{}
 
 	lastCommitTime atomic.Int64
 	burstCallCount atomic.Int64
@@ -56,7 +56,7 @@ type Workload struct {
 	goroutines   sync.WaitGroup
 }
 
-// Start creates the bucket if necessary and starts the workers.
+// Start creates the buckets and starts the workers.
 func Start(options Options) (*Workload, error) {
 	newSlots := func() chan struct{} { return make(chan struct{}, max(options.WorkerCount/2, 8)) }
 	w := &Workload{
@@ -64,14 +64,17 @@ func Start(options Options) (*Workload, error) {
 		options:  options, keys: keySpace{prefix: options.Prefix, maxColdGroupCount: options.ColdGroupCount},
 		sessions: make([]atomic.Pointer[session], len(options.ClientNames)), stopped: make(chan struct{}),
 		slowReadSlots: newSlots(), heldPutSlots: newSlots(), waitSlots: newSlots(), retirementSlots: newSlots(),
+		sequenceSlots: newSlots(), buckets: newBucketSet(options),
 	}
+	w.keys.hotBuckets = w.buckets.listHotBuckets()
 	w.burstStarted.Store(new(make(chan struct{})))
 	for index := range w.sessions {
 		if err := w.KillClient(index); err != nil {
 			return nil, err
 		}
 	}
-	if err := w.sessions[0].Load().native.CreateBucket(context.Background(), options.Bucket, client.BucketOptions{}); err != nil && !errors.Is(err, client.ErrBucketExists) {
+	err := w.createBuckets()
+	if err != nil {
 		w.Close()
 		return nil, err
 	}
@@ -113,6 +116,11 @@ func (w *Workload) sleep(duration time.Duration) bool {
 	}
 }
 
+// DrawLogUniform gives each order of magnitude in [low, high) the same probability.
+func DrawLogUniform(random *rand.Rand, low, high time.Duration) time.Duration {
+	return time.Duration(float64(low) * math.Pow(float64(high)/float64(low), random.Float64()))
+}
+
 func forkRandom(random *rand.Rand) *rand.Rand {
 	return rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
 }
@@ -134,9 +142,15 @@ func (w *Workload) runWorker(random *rand.Rand) {
 			}
 		}
 		k, isCold := w.keys.acquireKey(random, zipf)
-		if isCold {
+		switch {
+		case random.IntN(16) == 0:
+			w.runLateRetry(random, k)
+		case random.IntN(128) == 0:
+			private := w.keys.newPrivateGroup(w.buckets.sequences)
+			w.runBeside(random, w.sequenceSlots, private, func(random *rand.Rand) { w.runSequence(random, private) })
+		case isCold:
 			w.runRead(random, k, nil)
-		} else {
+		default:
 			w.runCall(random, k)
 		}
 		releaseKey(k)

@@ -24,6 +24,8 @@ type write struct {
 	key *key
 	// partSize is positive for a multipart upload.
 	partSize int64
+	// identityKind is empty if the write ID is sent.
+	identityKind identityKind
 }
 
 func (w *Workload) drawSize(random *rand.Rand) int64 {
@@ -54,6 +56,7 @@ func (w *Workload) newWrite(random *rand.Rand, k *key, kind history.Kind) write 
 		created.IfAbsent = kind == history.Put
 	}
 	if kind == history.Put {
+		created.IsWriteOnce = k.group.bucket.isWriteOnce
 		created.Size = k.reserveSize(w.drawSize(random))
 		if created.Size > s3MinPartBytes && random.IntN(2) == 0 {
 			created.partSize = s3MinPartBytes
@@ -72,6 +75,8 @@ func (r write) newSource() *io.SectionReader { return r.key.getContent(r.WriteID
 
 func (r write) getVariant() string {
 	switch {
+	case r.identityKind != "":
+		return string(r.Kind) + " with " + string(r.identityKind)
 	case r.Size > s3MinPartBytes && r.partSize == 0:
 		return "large put"
 	case r.partSize > 0:
@@ -84,6 +89,7 @@ func (r write) getVariant() string {
 
 // runWrite tries a write, and then may repeat or resolve it. Retirement resolves what remains unknown.
 func (w *Workload) runWrite(random *rand.Rand, request write) {
+	defer request.key.addFinishedWrite(request)
 	if draw := random.IntN(100); draw < 4 {
 		var racer sync.WaitGroup
 		defer racer.Wait()
@@ -108,6 +114,20 @@ func (w *Workload) runWrite(random *rand.Rand, request write) {
 	}
 }
 
+// runLateRetry repeats or resolves an earlier write of k, whose outcome must not have changed.
+func (w *Workload) runLateRetry(random *rand.Rand, k *key) {
+	request, isFound := k.pickSettledWrite(random)
+	if !isFound {
+		return
+	}
+	w.countEvent("late retry")
+	if random.IntN(2) == 0 {
+		w.tryResolve(random, request)
+	} else {
+		w.tryWrite(random, request)
+	}
+}
+
 func (w *Workload) tryWrite(random *rand.Rand, request write) history.Result {
 	caller := w.pickSession(random)
 	target := caller.pickStore(random)
@@ -129,7 +149,7 @@ func (w *Workload) sendWrite(ctx context.Context, target store, request write) h
 	switch source := request.newSource(); {
 	case request.Kind == history.Delete:
 		var outcome client.Outcome
-		outcome, err = target.remove(ctx, request.key.name, client.DeleteOptions{Identity: options.Identity, Condition: options.Condition})
+		outcome, err = target.remove(ctx, request.key, client.DeleteOptions{Identity: options.Identity, Condition: options.Condition})
 		operation.Version, operation.PreviousVersion = outcome.Version, outcome.PreviousVersion
 		operation.HasPreviousVersion = outcome.Kind == client.OutcomeCommitted
 	case request.partSize > 0:
@@ -137,9 +157,9 @@ func (w *Workload) sendWrite(ctx context.Context, target store, request write) h
 		for offset := int64(0); offset < request.Size; offset += request.partSize {
 			parts = append(parts, io.NewSectionReader(source, offset, min(request.partSize, request.Size-offset)))
 		}
-		operation.Version, err = target.putParts(ctx, request.key.name, parts, options)
+		operation.Version, err = target.putParts(ctx, request.key, parts, options)
 	default:
-		operation.Version, err = target.put(ctx, request.key.name, source, options)
+		operation.Version, err = target.put(ctx, request.key, source, options)
 	}
 	return w.recordWrite(request.key, request.getVariant(), operation, err)
 }
@@ -184,7 +204,8 @@ func (w *Workload) recordWrite(k *key, variant string, operation history.Operati
 
 func (w *Workload) recordWriteCall(k *key, variant string, operation history.Operation, err error) {
 	w.recordCall(k, variant, operation, err)
-	if k.trackWrite(operation) && !hasCompleteOutcome(operation) {
+	isFirstReply := k.trackWrite(operation)
+	if isFirstReply && !hasCompleteOutcome(operation) && !k.hasDerivedWriteIDs {
 		w.settleBeforeExpiry(k, operation.WriteID)
 	}
 }
@@ -202,7 +223,7 @@ var resultsByOutcome = map[client.OutcomeKind]history.Result{
 
 func (w *Workload) resolveWrite(ctx context.Context, target nativeStore, k *key, writeID client.WriteID) error {
 	operation := w.startCall(history.Operation{Kind: history.Resolve, WriteID: writeID, Result: history.Unknown}, target)
-	outcome, err := target.Resolve(ctx, target.bucket, k.name, writeID)
+	outcome, err := target.Resolve(ctx, k.getBucketName(), k.name, writeID)
 	w.endCall(&operation)
 	if result, isFinal := resultsByOutcome[outcome.Kind]; err == nil && isFinal {
 		operation.Result, operation.Version, operation.PreviousVersion, operation.HasPreviousVersion = result, outcome.Version, outcome.PreviousVersion, true
@@ -222,7 +243,7 @@ func (w *Workload) runTruncatedPut(random *rand.Rand, request write) {
 	request.Size = request.key.reserveSize(request.Size + 1)
 	source := io.MultiReader(io.LimitReader(request.newSource(), max(request.Size-1-random.Int64N(1024), 0)), iotest.ErrReader(errSourceFailed))
 	operation := w.startCall(request.Operation, target)
-	_, err := target.put(ctx, request.key.name, source, request.getPutOptions())
+	_, err := target.put(ctx, request.key, source, request.getPutOptions())
 	if err == nil {
 		w.AddViolation(history.Integrity, "a put of %s succeeded although its source failed", request.key.name)
 	}
@@ -235,7 +256,7 @@ func (w *Workload) runHeldPut(random *rand.Rand, request write, hold time.Durati
 	ctx, cancel := context.WithTimeout(caller.ctx, longTimeout)
 	defer cancel()
 	operation := w.startCall(request.Operation, caller.native)
-	staged, err := caller.native.Stage(ctx, w.options.Bucket, request.key.name, request.newSource(), request.getPutOptions())
+	staged, err := caller.native.Stage(ctx, request.key.getBucketName(), request.key.name, request.newSource(), request.getPutOptions())
 	if err != nil || hold < 0 || !w.sleep(hold) {
 		w.recordWrite(request.key, "abandoned put", operation, errors.Join(errSourceFailed, err))
 		return

@@ -1,0 +1,100 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/test/history"
+)
+
+// pinnedKey is an object that keeps the write-once bucket from being empty until the end of the run.
+const pinnedKey = "pinned"
+
+// bucket is a bucket name, across all its incarnations.
+type bucket struct {
+	name        string
+	isWriteOnce bool
+}
+
+// bucketSet holds the buckets of a run. All but shared are its own, and are deleted at its end.
+type bucketSet struct {
+	shared, writeOnce *bucket
+	// sequences receives writes that cannot be resolved. Only its deletion fences them.
+	sequences *bucket
+}
+
+func newBucketSet(options Options) bucketSet {
+	prefix := options.Bucket + "-" + strings.ToLower(strings.ReplaceAll(options.Prefix, "/", "-"))
+	return bucketSet{
+		shared:    &bucket{name: options.Bucket},
+		writeOnce: &bucket{name: prefix + "write-once", isWriteOnce: true},
+		sequences: &bucket{name: prefix + "sequences"},
+	}
+}
+
+// listHotBuckets returns the bucket of each hot group, from the busiest on.
+func (s bucketSet) listHotBuckets() [hotGroupCount]*bucket {
+	return [...]*bucket{s.shared, s.shared, s.shared, s.shared, s.writeOnce, s.shared, s.shared, s.shared}
+}
+
+// drawHotCallCount returns for how many calls a new group is hot. A write-once key changes at most twice.
+func (b *bucket) drawHotCallCount(random *rand.Rand) int {
+	if b.isWriteOnce {
+		return 16 << random.IntN(4)
+	}
+	return 16 << random.IntN(8)
+}
+
+func (w *Workload) createBuckets() error {
+	caller := w.sessions[0].Load()
+	for _, created := range []*bucket{w.buckets.shared, w.buckets.writeOnce, w.buckets.sequences} {
+		options := client.BucketOptions{IsWriteOnce: created.isWriteOnce}
+		err := caller.native.CreateBucket(caller.ctx, created.name, options)
+		if err != nil && !errors.Is(err, client.ErrBucketExists) {
+			return err
+		}
+	}
+	_, err := caller.native.Put(caller.ctx, w.buckets.writeOnce.name, pinnedKey, strings.NewReader(""),
+		client.PutOptions{})
+	return err
+}
+
+// removeBucket deletes a bucket with its objects, outside any history. It requires Stop.
+func (w *Workload) removeBucket(removed *bucket) {
+	caller := w.sessions[0].Load()
+	err := w.retryFinalCall(func() error {
+		err := deleteBucketWithObjects(caller.ctx, caller.native.Client, removed.name)
+		if errors.Is(err, client.ErrBucketNotFound) {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		w.AddViolation(history.Progress, "after the faults ended: %v", err)
+	}
+}
+
+func deleteBucketWithObjects(ctx context.Context, native *client.Client, name string) error {
+	for entry, err := range native.List(ctx, name, client.ListOptions{}) {
+		if err == nil {
+			_, err = native.Delete(ctx, name, entry.Key, client.DeleteOptions{})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return native.DeleteBucket(ctx, name)
+}
+
+// removeWriteOnceBucket also requires that the name cannot be used again.
+func (w *Workload) removeWriteOnceBucket() {
+	w.removeBucket(w.buckets.writeOnce)
+	caller := w.sessions[0].Load()
+	err := caller.native.CreateBucket(caller.ctx, w.buckets.writeOnce.name, client.BucketOptions{})
+	if !errors.Is(err, client.ErrBucketExists) {
+		w.AddViolation(history.Contract, "creating a deleted write-once bucket returned the error %v", err)
+	}
+}
