@@ -32,6 +32,20 @@ groups:
         annotations:
           summary: "{{ $value }} stripes have too few reachable fragments."
           description: "Bring the failed storage servers back with their disks intact. cpstore fsck names affected objects."
+      - alert: CpstoreStripesUncounted
+        expr: max(cpstore_cluster_uncounted_shards) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards have not counted their stripes since the latest failure."
+          description: "Stripes may be degraded or unreadable without an alert. Look for a flapping storage server, and run cpstore fsck."
+      - alert: CpstorePutsRefused
+        expr: max(cpstore_cluster_missing_failure_domains) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A stripe needs {{ $value }} more machines or racks with free space."
+          description: "Puts fail. Restart the storage servers that are down, free space, or add servers."
       - alert: CpstoreRepairStalled
         expr: max(cpstore_cluster_degraded_stripes) > 0 and max(cpstore_cluster_degraded_stripes) >= max(cpstore_cluster_degraded_stripes offset 30m)
         for: 30m

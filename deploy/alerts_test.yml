@@ -10,6 +10,8 @@ tests:
       - {series: 'cpstore_cluster_unreadable_stripes{instance="metadata-1"}', values: 0x90}
       - {series: 'cpstore_cluster_degraded_stripes{instance="metadata-1"}', values: 0x90}
       - {series: 'cpstore_cluster_down_nodes{instance="metadata-1"}', values: 0x90}
+      - {series: 'cpstore_cluster_uncounted_shards{instance="metadata-1"}', values: 0x90}
+      - {series: 'cpstore_cluster_missing_failure_domains{instance="metadata-1"}', values: 0x90}
       - {series: 'cpstore_cluster_offline_disks{instance="metadata-1"}', values: 0x90}
       - {series: 'cpstore_cluster_free_bytes{instance="metadata-1"}', values: 20x90}
       - {series: 'cpstore_cluster_capacity_bytes{instance="metadata-1"}', values: 100x90}
@@ -41,6 +43,8 @@ tests:
       - {series: 'cpstore_cluster_unreadable_stripes{instance="metadata-1"}', values: 1x90}
       - {series: 'cpstore_cluster_degraded_stripes{instance="metadata-1"}', values: 500x90}
       - {series: 'cpstore_cluster_down_nodes{instance="metadata-1"}', values: 3x90}
+      - {series: 'cpstore_cluster_uncounted_shards{instance="metadata-1"}', values: 1x90}
+      - {series: 'cpstore_cluster_missing_failure_domains{instance="metadata-1"}', values: 1x90}
       - {series: 'cpstore_cluster_offline_disks{instance="metadata-1"}', values: 1x90}
       - {series: 'cpstore_cluster_free_bytes{instance="metadata-1"}', values: 10x90}
       - {series: 'cpstore_cluster_capacity_bytes{instance="metadata-1"}', values: 100x90}
@@ -62,6 +66,7 @@ tests:
           - {labels: '{alertname="CpstoreStripesUnreadable"}', value: 1}
           - {labels: '{alertname="CpstoreNodesDown"}', value: 1}
           - {labels: '{alertname="CpstoreDisksOffline"}', value: 1}
+          - {labels: '{alertname="CpstorePutsRefused"}', value: 1}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 60m
         exp_samples:
@@ -69,10 +74,12 @@ tests:
           - {labels: '{alertname="CpstoreStripesUnreadable"}', value: 1}
           - {labels: '{alertname="CpstoreNodesDown"}', value: 1}
           - {labels: '{alertname="CpstoreDisksOffline"}', value: 1}
+          - {labels: '{alertname="CpstorePutsRefused"}', value: 1}
           - {labels: '{alertname="CpstoreShardsUnderReplicated"}', value: 1}
           - {labels: '{alertname="CpstoreCapacityLow"}', value: 1}
           - {labels: '{alertname="CpstoreDiskNearlyFull"}', value: 1}
           - {labels: '{alertname="CpstoreRepairStalled"}', value: 1}
+          - {labels: '{alertname="CpstoreStripesUncounted"}', value: 1}
           - {labels: '{alertname="CpstoreDeletesStalled"}', value: 1}
   - name: a restart, and backlogs that shrink, raise nothing
     interval: 1m

@@ -14,9 +14,9 @@ these counts, not built.
 
 ## Decision
 
-The third. Backpressure from the rebuild slots paces each scan. A newly lost or draining disk restarts the round, so
-stripes that have just become more endangered do not wait for the rest. The order holds within a shard; the shards of
-a server share the slots first come, first served.
+The third. Backpressure from the rebuild slots paces each scan. A more urgent finding restarts the round, so
+stripes that have just become more endangered do not wait for the rest. The order holds within a shard; the repairs of
+a server's shards share the slots first come, first served.
 
 Missing fragments follow the same idea. The leader remembers *disks* that lack something, not fragments, and a round
 asks those disks again. An audit or a report that finds up to eight damaged stripes repairs them without a round.
@@ -29,6 +29,22 @@ asks those disks again. An audit or a report that finds up to eight damaged stri
   when one fragment can go only to the replacement disk on its own machine.
 - **A lost disk is not fenced**, since it may return. A late commit can still name it, so rounds repeat every
   `repair_delay` while any disk is unhealthy, but at most for 1% of a processor per shard.
+
+## Counting beside the repairs
+
+At first the count was the first step of a round. A drain is one round of hours, so servers that failed during it changed
+no count until `repair_delay` had passed: `status` said "0 degraded, 0 unreadable" over 588 unreadable objects.
+
+| Option (reasoned, not measured) | Verdict |
+|---|---|
+| Restart the round at each change of a disk's health | A scan of the fleet's shard takes minutes, so a flapping server or a rolling restart would prevent every repair. |
+| **Count in a goroutine of its own, which schedules the rounds** | A count always ends and always yields a round. It cancels the active round only if it found more urgent stripes. |
+
+A report names the set of unreachable disks that it was counted with, as a hash, and the reader compares that with the map.
+Comparing epochs would not work: free-space updates change disk records every 10 s.
+
+Drains used to share the priority of the repairs with as many spare fragments, and the slots of every other shard. They now come
+last in a round, and a drain or a rebalance starts no move while any shard of the same metadata server has a repair in progress.
 
 ## Rebalancing
 

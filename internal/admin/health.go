@@ -6,7 +6,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/curlew-genomics/cpstore/internal/async"
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/placement"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 )
 
@@ -14,6 +19,8 @@ const (
 	healthPollInterval = 250 * time.Millisecond
 	// healthyPeriod covers the age of the heartbeats that a status is computed from.
 	healthyPeriod = 2 * time.Second
+	// stateMissing is the DiskStatus.State of a configured disk that is not in the map.
+	stateMissing = "missing"
 )
 
 // WaitUntilHealthy returns a status once no node, disk, shard or stripe has needed attention for healthyPeriod.
@@ -52,12 +59,74 @@ func (s *Status) listProblems() (problems []string) {
 		} else if node.IsDown || node.HeartbeatAgeMs >= uint64(healthyPeriod.Milliseconds()) {
 			problems = append(problems, fmt.Sprintf("node %q sends no heartbeats", node.Name))
 		}
+		for _, disk := range node.Disks {
+			if disk.State == stateMissing {
+				problems = append(problems, fmt.Sprintf("disk %q of node %q is missing", disk.Path, node.Name))
+			}
+		}
+	}
+	if refusal := s.DescribePutRefusal(); refusal != "" {
+		problems = append(problems, refusal)
 	}
 	addCount("offline disks", uint64(s.Capacity.OfflineDiskCount))
 	addCount("draining disks", uint64(s.Repair.DrainingDiskCount))
 	addCount("under-replicated shards", uint64(s.UnderReplicatedShardCount))
 	addCount("shards without a leader", uint64(s.LeaderlessShardCount))
+	addCount("shards whose stripes are not yet counted", uint64(s.UncountedShardCount))
 	addCount("degraded stripes", s.DegradedStripeCount)
 	addCount("unreadable stripes", s.UnreadableStripeCount)
 	return problems
+}
+
+// FormatStripeCount formats DegradedStripeCount or UnreadableStripeCount, and marks it if it is not final.
+func (s *Status) FormatStripeCount(stripeCount uint64) string {
+	text := humanize.Comma(int64(stripeCount))
+	switch {
+	case s.UncountedShardCount == 0:
+		return text
+	case stripeCount == 0:
+		return "?"
+	}
+	return text + "+"
+}
+
+// DescribePutRefusal returns why a full stripe cannot be stored, or "" if it can.
+func (s *Status) DescribePutRefusal() string {
+	if s.Capacity.MissingFailureDomainCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("puts are refused: a stripe needs %d more machines or racks with free space (%d disks are full)",
+		s.Capacity.MissingFailureDomainCount, s.Capacity.FullDiskCount)
+}
+
+// isCountCurrent reports whether a shard has counted all its stripes with the map's present unreachable disks.
+func isCountCurrent(shard *protocol.GroupStatus, unreachableDisksHash uint64) bool {
+	report := shard.Report.GetRepair()
+	if shard.LeaderNodeId == 0 || report.GetIsCountIncomplete() {
+		return false
+	}
+	// A leader of revision 0 sends no hash, and must not block the check between the steps of an upgrade.
+	return report.GetUnreachableDisksHash() == 0 || report.UnreachableDisksHash == unreachableDisksHash
+}
+
+func isOnline(report *protocol.DiskReport) bool { return report != nil && !report.IsOffline }
+
+func isFull(report *protocol.DiskReport) bool {
+	return isOnline(report) && report.FreeBytes <= protocol.MaxFragmentBytes
+}
+
+// countMissingFailureDomains places a full stripe as a client does, and returns how many fragments got no disk.
+func countMissingFailureDomains(view *clustermap.View, reports map[uint32]*protocol.DiskReport) int {
+	isExcluded := func(diskID uint32) bool { return !isOnline(reports[diskID]) || isFull(reports[diskID]) }
+	fragmentCount := int(view.Settings().GetDataFragmentCount() + view.Settings().GetParityFragmentCount())
+	picker := placement.NewFallbackPicker(view)
+	var diskIDs []uint32
+	for len(diskIDs) < fragmentCount {
+		picked, err := picker.Pick(1, diskIDs, isExcluded)
+		if err != nil {
+			break
+		}
+		diskIDs = append(diskIDs, picked...)
+	}
+	return fragmentCount - len(diskIDs)
 }

@@ -25,6 +25,9 @@ type Status struct {
 	DegradedStripeCount       uint64 `json:"degraded_stripe_count"`
 	UnreadableStripeCount     uint64 `json:"unreadable_stripe_count"`
 	DownNodeCount             int    `json:"down_node_count"`
+	// UncountedShardCount counts the shards whose stripe counts do not yet reflect the present failures.
+	// Unless it is 0, DegradedStripeCount and UnreadableStripeCount may be too low.
+	UncountedShardCount uint32 `json:"uncounted_shard_count"`
 
 	Capacity    Capacity    `json:"capacity"`
 	Repair      Repair      `json:"repair"`
@@ -41,8 +44,12 @@ type Capacity struct {
 	FreeBytes        uint64  `json:"free_bytes"`
 	StoredBytes      uint64  `json:"stored_bytes"`
 	MaxDiskUsedRatio float64 `json:"max_disk_used_ratio"`
-	// OfflineDiskCount includes lost disks, but not draining ones.
+	// OfflineDiskCount includes lost and missing disks, but not draining ones.
 	OfflineDiskCount int `json:"offline_disk_count"`
+	// MissingFailureDomainCount is how many fragments of a full stripe no disk can take. Unless it is 0, puts fail.
+	MissingFailureDomainCount int `json:"missing_failure_domain_count"`
+	// FullDiskCount counts the online disks without room for a fragment of the largest size.
+	FullDiskCount int `json:"full_disk_count"`
 }
 
 // Repair is the progress of rebuilds and drains. A shard's counters restart when its leader changes.
@@ -83,6 +90,7 @@ type NodeStatus struct {
 }
 
 // DiskStatus describes one disk. Its sizes come from the latest heartbeat or, without one, from the map.
+// A configured directory that its server has never opened has ID 0 and the state "missing".
 type DiskStatus struct {
 	ID            uint32 `json:"id"`
 	Path          string `json:"path"`
@@ -110,8 +118,9 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 	view := clustermap.New(details.Map)
 	status := &Status{Epoch: view.Epoch(), ShardCount: view.Settings().GetShardCount(), UnderReplicatedShardCount: details.UnderReplicatedShardCount, Details: details}
 	replicaCounts, leaderCounts, drainedShardCounts := map[uint32]int{}, map[uint32]int{}, map[uint32]int{}
+	unreachableDisksHash := view.HashUnreachableDisks()
 	for _, group := range details.Groups {
-		status.addGroup(view, group)
+		status.addGroup(view, group, unreachableDisksHash)
 		leaderCounts[group.LeaderNodeId]++
 		for _, replica := range view.Group(group.GroupId).GetReplicas() {
 			replicaCounts[replica.NodeID()]++
@@ -122,20 +131,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 			}
 		}
 	}
-	diskReports := map[uint32]*protocol.DiskReport{}
-	for _, node := range details.Nodes {
-		for _, report := range node.Disks {
-			diskReports[report.DiskId] = report
-		}
-	}
-	disks := map[uint32][]DiskStatus{}
-	for _, disk := range view.Disks() {
-		if disk.State != protocol.State_STATE_REMOVED {
-			diskStatus := status.addDisk(disk, diskReports[disk.Id])
-			diskStatus.DrainedShardCount = drainedShardCounts[disk.Id]
-			disks[disk.NodeId] = append(disks[disk.NodeId], diskStatus)
-		}
-	}
+	disks := status.addDisks(view, drainedShardCounts)
 	for _, reported := range details.Nodes {
 		node := view.Node(reported.NodeId)
 		if node.State == protocol.State_STATE_REMOVED {
@@ -158,7 +154,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 	return status
 }
 
-func (s *Status) addGroup(view *clustermap.View, group *protocol.GroupStatus) {
+func (s *Status) addGroup(view *clustermap.View, group *protocol.GroupStatus, unreachableDisksHash uint64) {
 	if group.LeaderNodeId == 0 {
 		s.LeaderlessShardCount++
 	}
@@ -170,10 +166,44 @@ func (s *Status) addGroup(view *clustermap.View, group *protocol.GroupStatus) {
 	s.ObjectCount += report.GetObjectCount()
 	s.ObjectBytes += report.GetObjectBytes()
 	s.Reclamation.QueuedDeleteCount += report.GetQueuedDeleteCount()
+	if !isCountCurrent(group, unreachableDisksHash) {
+		s.UncountedShardCount++
+	}
 	s.DegradedStripeCount += repair.GetDegradedStripeCount()
 	s.UnreadableStripeCount += repair.GetUnreadableStripeCount()
 	s.Repair.RepairedFragmentCount += repair.GetRepairedFragmentCount()
 	s.Repair.RepairedBytes += repair.GetRepairedBytes()
+}
+
+// addDisks adds every disk to the totals, and returns their statuses by node ID.
+func (s *Status) addDisks(view *clustermap.View, drainedShardCounts map[uint32]int) map[uint32][]DiskStatus {
+	disks := map[uint32][]DiskStatus{}
+	reports := map[uint32]*protocol.DiskReport{}
+	for _, node := range s.Details.Nodes {
+		for _, report := range node.Disks {
+			if report.DiskId != 0 {
+				reports[report.DiskId] = report
+			} else if view.Node(node.NodeId).GetState() != protocol.State_STATE_REMOVED {
+				missing := DiskStatus{Path: report.Path, State: stateMissing, IsOffline: true}
+				disks[node.NodeId] = append(disks[node.NodeId], missing)
+				s.Capacity.OfflineDiskCount++
+			}
+		}
+	}
+	for _, disk := range view.Disks() {
+		if disk.State == protocol.State_STATE_REMOVED {
+			continue
+		}
+		diskStatus := s.addDisk(disk, reports[disk.Id])
+		diskStatus.DrainedShardCount = drainedShardCounts[disk.Id]
+		disks[disk.NodeId] = append(disks[disk.NodeId], diskStatus)
+		// The shards learn of a failure from the map, which follows the heartbeats by seconds.
+		if !isOnline(reports[disk.Id]) && !view.IsDiskUnreachable(disk) {
+			s.UncountedShardCount = s.ShardCount
+		}
+	}
+	s.Capacity.MissingFailureDomainCount = countMissingFailureDomains(view, reports)
+	return disks
 }
 
 // addDisk adds a disk to the totals and returns its own status. report may be nil.
@@ -193,6 +223,9 @@ func (s *Status) addDisk(disk *protocol.Disk, report *protocol.DiskReport) DiskS
 	}
 	switch disk.State {
 	case protocol.State_STATE_ACTIVE:
+		if isFull(report) {
+			s.Capacity.FullDiskCount++
+		}
 		s.Capacity.TotalBytes += status.CapacityBytes
 		s.Capacity.FreeBytes += status.FreeBytes
 		s.Capacity.StoredBytes += status.StoredBytes

@@ -37,7 +37,8 @@ func (a *application) newStatusCommand() *cobra.Command {
 			return errors.Join(err, a.printResult(status, "%s", formatStatus(status)))
 		}),
 	}
-	command.Flags().DurationVar(&waitTimeout, "wait", 0, "wait up to `DURATION` until nothing is down, degraded or draining; otherwise exit with 1")
+	command.Flags().DurationVar(&waitTimeout, "wait", 0,
+		"wait up to `DURATION` until puts succeed and nothing is down, degraded or draining; otherwise exit with 1")
 	return command
 }
 
@@ -59,17 +60,7 @@ func formatStatus(status *admin.Status) string {
 		}
 		var disks []string
 		for _, disk := range node.Disks {
-			description := fmt.Sprintf("disk %d: %s", disk.ID, humanize.IBytes(disk.StoredBytes))
-			if disk.IsOffline || disk.State != "active" {
-				description += " at " + quoteText(disk.Path)
-			}
-			if disk.State != "active" {
-				description += " " + disk.State
-			}
-			if disk.IsOffline {
-				description += " offline"
-			}
-			disks = append(disks, description)
+			disks = append(disks, formatDisk(disk))
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s%s\n", quoteText(node.Name), quoteText(node.Address), quoteText(node.Rack), state, details, strings.Join(disks, ", "))
 	}
@@ -77,13 +68,37 @@ func formatStatus(status *admin.Status) string {
 	capacity, repair, reclamation := status.Capacity, status.Repair, status.Reclamation
 	fmt.Fprintf(&text, "\nobjects:      %d, %s\n", status.ObjectCount, humanize.IBytes(status.ObjectBytes))
 	fmt.Fprintf(&text, "capacity:     %s stored, %s free\n", humanize.IBytes(capacity.StoredBytes), humanize.IBytes(capacity.FreeBytes))
+	if refusal := status.DescribePutRefusal(); refusal != "" {
+		fmt.Fprintf(&text, "              %s\n", refusal)
+	}
 	fmt.Fprintf(&text, "shards:       %d, %d under-replicated, %d without a leader\n", status.ShardCount, status.UnderReplicatedShardCount, status.LeaderlessShardCount)
-	fmt.Fprintf(&text, "stripes:      %d degraded, %d unreadable\n", status.DegradedStripeCount, status.UnreadableStripeCount)
+	fmt.Fprintf(&text, "stripes:      %s degraded, %s unreadable\n",
+		status.FormatStripeCount(status.DegradedStripeCount), status.FormatStripeCount(status.UnreadableStripeCount))
+	if status.UncountedShardCount > 0 {
+		fmt.Fprintf(&text, "              %d shards are not yet counted\n", status.UncountedShardCount)
+	}
 	fmt.Fprintf(&text, "repair:       %d fragments rebuilt, %s/s; %d disks lost, %d draining\n",
 		repair.RepairedFragmentCount, humanize.IBytes(uint64(repair.BytesPerSecond)), repair.LostDiskCount, repair.DrainingDiskCount)
 	fmt.Fprintf(&text, "reclamation:  %d deletes queued, %d fragments unconfirmed (oldest %.0f s)",
 		reclamation.QueuedDeleteCount, reclamation.UnconfirmedFragmentCount, reclamation.OldestUnconfirmedAgeSeconds)
 	return text.String()
+}
+
+func formatDisk(disk admin.DiskStatus) string {
+	if disk.ID == 0 {
+		return fmt.Sprintf("disk at %s %s", quoteText(disk.Path), disk.State)
+	}
+	description := fmt.Sprintf("disk %d: %s", disk.ID, humanize.IBytes(disk.StoredBytes))
+	if disk.IsOffline || disk.State != "active" {
+		description += " at " + quoteText(disk.Path)
+	}
+	if disk.State != "active" {
+		description += " " + disk.State
+	}
+	if disk.IsOffline {
+		description += " offline"
+	}
+	return description
 }
 
 func (a *application) newFsckCommand() *cobra.Command {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -45,8 +46,12 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		{"leaderless_shards", "Raft groups without a recent report from a leader.", float64(status.LeaderlessShardCount)},
 		{"objects", "Objects in the shards that have a leader.", float64(status.ObjectCount)},
 		{"object_bytes", "Size of the objects in the shards that have a leader.", float64(status.ObjectBytes)},
-		{"degraded_stripes", "Stripes known to lack a fragment.", float64(status.DegradedStripeCount)},
-		{"unreadable_stripes", "Stripes with fewer than k reachable fragments.", float64(status.UnreadableStripeCount)},
+		{"degraded_stripes", "Stripes known to lack a fragment.", convertStripeCount(status, status.DegradedStripeCount)},
+		{"unreadable_stripes", "Stripes with fewer than k reachable fragments.",
+			convertStripeCount(status, status.UnreadableStripeCount)},
+		{"uncounted_shards", "Shards whose degraded stripes are not yet counted.", float64(status.UncountedShardCount)},
+		{"missing_failure_domains", "Machines or racks with free space that must be added before a put can succeed.",
+			float64(status.Capacity.MissingFailureDomainCount)},
 		{"nodes", "Nodes that are not removed.", float64(len(status.Nodes))},
 		{"down_nodes", "Nodes whose heartbeats have stopped.", float64(status.DownNodeCount)},
 		{"offline_disks", "Disks that their running server cannot use.", float64(status.Capacity.OfflineDiskCount)},
@@ -61,4 +66,12 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	} {
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("cpstore_cluster_"+gauge.name, gauge.help, nil, nil), prometheus.GaugeValue, gauge.value)
 	}
+}
+
+// convertStripeCount returns NaN in place of a stripeCount of 0 that does not cover every shard.
+func convertStripeCount(status *admin.Status, stripeCount uint64) float64 {
+	if stripeCount == 0 && status.UncountedShardCount > 0 {
+		return math.NaN()
+	}
+	return float64(stripeCount)
 }

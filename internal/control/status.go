@@ -11,7 +11,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-// pollTimeout is how long a status request waits for a metadata server before it reports the server as down.
+// pollTimeout is how long a status request waits for a server before it discards the server's heartbeat.
 const pollTimeout = time.Second
 
 func (s *Service) getStatus(ctx context.Context, _ *rpc.Call, _ *protocol.Empty) (rpc.Message, error) {
@@ -19,7 +19,7 @@ func (s *Service) getStatus(ctx context.Context, _ *rpc.Call, _ *protocol.Empty)
 	if err != nil {
 		return nil, err
 	}
-	heartbeats := s.pollMetadataServers(ctx, view)
+	heartbeats := s.pollServers(ctx, view)
 	view, term, err := s.getLeaderView()
 	if err != nil {
 		return nil, err
@@ -34,16 +34,16 @@ func (s *Service) getStatus(ctx context.Context, _ *rpc.Call, _ *protocol.Empty)
 	return status, nil
 }
 
-// pollMetadataServers returns each metadata server's present heartbeat, or nil if it has none. The periodic
+// pollServers returns each metadata and storage server's present heartbeat, or nil if it has none. The periodic
 // heartbeats would hide a server that was killed or emptied a moment ago.
-func (s *Service) pollMetadataServers(ctx context.Context, view *clustermap.View) map[uint32]*protocol.HeartbeatRequest {
+func (s *Service) pollServers(ctx context.Context, view *clustermap.View) map[uint32]*protocol.HeartbeatRequest {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	heartbeats := map[uint32]*protocol.HeartbeatRequest{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, node := range view.Nodes() {
-		if node.Role != protocol.Role_ROLE_METADATA || node.State == stateRemoved || node.IsDown {
+		if node.Role == protocol.Role_ROLE_GATEWAY || node.State == stateRemoved || node.IsDown {
 			continue
 		}
 		calls.Go(func() {

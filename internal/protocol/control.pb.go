@@ -396,15 +396,18 @@ func (x *HeartbeatResponse) GetSyncCounts() []*SyncCount {
 }
 
 type DiskReport struct {
-	state                    protoimpl.MessageState `protogen:"open.v1"`
-	DiskId                   uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	IsOffline                bool                   `protobuf:"varint,2,opt,name=is_offline,json=isOffline,proto3" json:"is_offline,omitempty"`
-	CapacityBytes            uint64                 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	FreeBytes                uint64                 `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	StoredBytes              uint64                 `protobuf:"varint,5,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	FragmentCount            uint64                 `protobuf:"varint,6,opt,name=fragment_count,json=fragmentCount,proto3" json:"fragment_count,omitempty"`
-	UnconfirmedFragmentCount uint64                 `protobuf:"varint,7,opt,name=unconfirmed_fragment_count,json=unconfirmedFragmentCount,proto3" json:"unconfirmed_fragment_count,omitempty"`
-	OldestUnconfirmedAgeMs   uint64                 `protobuf:"varint,8,opt,name=oldest_unconfirmed_age_ms,json=oldestUnconfirmedAgeMs,proto3" json:"oldest_unconfirmed_age_ms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 for a configured directory that could not be opened and has no disk in the map.
+	DiskId uint32 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	// Set if disk_id is 0.
+	Path                     string `protobuf:"bytes,15,opt,name=path,proto3" json:"path,omitempty"`
+	IsOffline                bool   `protobuf:"varint,2,opt,name=is_offline,json=isOffline,proto3" json:"is_offline,omitempty"`
+	CapacityBytes            uint64 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	FreeBytes                uint64 `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	StoredBytes              uint64 `protobuf:"varint,5,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	FragmentCount            uint64 `protobuf:"varint,6,opt,name=fragment_count,json=fragmentCount,proto3" json:"fragment_count,omitempty"`
+	UnconfirmedFragmentCount uint64 `protobuf:"varint,7,opt,name=unconfirmed_fragment_count,json=unconfirmedFragmentCount,proto3" json:"unconfirmed_fragment_count,omitempty"`
+	OldestUnconfirmedAgeMs   uint64 `protobuf:"varint,8,opt,name=oldest_unconfirmed_age_ms,json=oldestUnconfirmedAgeMs,proto3" json:"oldest_unconfirmed_age_ms,omitempty"`
 	// Since the process started.
 	ReclaimedBytes uint64 `protobuf:"varint,9,opt,name=reclaimed_bytes,json=reclaimedBytes,proto3" json:"reclaimed_bytes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -446,6 +449,13 @@ func (x *DiskReport) GetDiskId() uint32 {
 		return x.DiskId
 	}
 	return 0
+}
+
+func (x *DiskReport) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
 }
 
 func (x *DiskReport) GetIsOffline() bool {
@@ -1520,10 +1530,11 @@ const file_control_proto_rawDesc = "" +
 	"\brevision\x18\x06 \x01(\rR\brevision\"H\n" +
 	"\x11HeartbeatResponse\x123\n" +
 	"\vsync_counts\x18\x01 \x03(\v2\x12.cpstore.SyncCountR\n" +
-	"syncCounts\"\xf6\x02\n" +
+	"syncCounts\"\x8a\x03\n" +
 	"\n" +
 	"DiskReport\x12\x17\n" +
-	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1d\n" +
+	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x12\n" +
+	"\x04path\x18\x0f \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
 	"is_offline\x18\x02 \x01(\bR\tisOffline\x12%\n" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12\x1d\n" +

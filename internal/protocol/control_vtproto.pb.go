@@ -169,6 +169,7 @@ func (m *DiskReport) CloneVT() *DiskReport {
 	}
 	r := new(DiskReport)
 	r.DiskId = m.DiskId
+	r.Path = m.Path
 	r.IsOffline = m.IsOffline
 	r.CapacityBytes = m.CapacityBytes
 	r.FreeBytes = m.FreeBytes
@@ -768,6 +769,9 @@ func (this *DiskReport) EqualVT(that *DiskReport) bool {
 		return false
 	}
 	if this.ReclaimedBytes != that.ReclaimedBytes {
+		return false
+	}
+	if this.Path != that.Path {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1638,6 +1642,13 @@ func (m *DiskReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Path) > 0 {
+		i -= len(m.Path)
+		copy(dAtA[i:], m.Path)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Path)))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.ReclaimedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReclaimedBytes))
@@ -2770,6 +2781,10 @@ func (m *DiskReport) SizeVT() (n int) {
 	}
 	if m.ReclaimedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReclaimedBytes))
+	}
+	l = len(m.Path)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4105,6 +4120,38 @@ func (m *DiskReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Path", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Path = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

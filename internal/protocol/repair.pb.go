@@ -172,8 +172,12 @@ type RepairReport struct {
 	RepairedBytes         uint64 `protobuf:"varint,4,opt,name=repaired_bytes,json=repairedBytes,proto3" json:"repaired_bytes,omitempty"`
 	// Draining disks that the shard has fenced and no longer references.
 	DrainedDiskIds []uint32 `protobuf:"varint,5,rep,packed,name=drained_disk_ids,json=drainedDiskIds,proto3" json:"drained_disk_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The stripe counts may be too low: no scan has ended since the election or the latest failure.
+	IsCountIncomplete bool `protobuf:"varint,6,opt,name=is_count_incomplete,json=isCountIncomplete,proto3" json:"is_count_incomplete,omitempty"`
+	// View.HashUnreachableDisks of the map that the stripes were counted with. 0 from a server of revision 0.
+	UnreachableDisksHash uint64 `protobuf:"fixed64,7,opt,name=unreachable_disks_hash,json=unreachableDisksHash,proto3" json:"unreachable_disks_hash,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RepairReport) Reset() {
@@ -241,6 +245,20 @@ func (x *RepairReport) GetDrainedDiskIds() []uint32 {
 	return nil
 }
 
+func (x *RepairReport) GetIsCountIncomplete() bool {
+	if x != nil {
+		return x.IsCountIncomplete
+	}
+	return false
+}
+
+func (x *RepairReport) GetUnreachableDisksHash() uint64 {
+	if x != nil {
+		return x.UnreachableDisksHash
+	}
+	return 0
+}
+
 var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
@@ -256,13 +274,15 @@ const file_repair_proto_rawDesc = "" +
 	"\x15degraded_stripe_count\x18\x02 \x01(\x04R\x13degradedStripeCount\x126\n" +
 	"\x17unreadable_object_count\x18\x03 \x01(\x04R\x15unreadableObjectCount\x12-\n" +
 	"\x12unreadable_objects\x18\x04 \x03(\tR\x11unreadableObjects\x12\x16\n" +
-	"\x06cursor\x18\x05 \x01(\fR\x06cursor\"\x83\x02\n" +
+	"\x06cursor\x18\x05 \x01(\fR\x06cursor\"\xe9\x02\n" +
 	"\fRepairReport\x122\n" +
 	"\x15degraded_stripe_count\x18\x01 \x01(\x04R\x13degradedStripeCount\x126\n" +
 	"\x17unreadable_stripe_count\x18\x02 \x01(\x04R\x15unreadableStripeCount\x126\n" +
 	"\x17repaired_fragment_count\x18\x03 \x01(\x04R\x15repairedFragmentCount\x12%\n" +
 	"\x0erepaired_bytes\x18\x04 \x01(\x04R\rrepairedBytes\x12(\n" +
-	"\x10drained_disk_ids\x18\x05 \x03(\rR\x0edrainedDiskIdsB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\x10drained_disk_ids\x18\x05 \x03(\rR\x0edrainedDiskIds\x12.\n" +
+	"\x13is_count_incomplete\x18\x06 \x01(\bR\x11isCountIncomplete\x124\n" +
+	"\x16unreachable_disks_hash\x18\a \x01(\x06R\x14unreachableDisksHashB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_repair_proto_rawDescOnce sync.Once

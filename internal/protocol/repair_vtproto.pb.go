@@ -5,6 +5,7 @@
 package protocol
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -80,6 +81,8 @@ func (m *RepairReport) CloneVT() *RepairReport {
 	r.UnreadableStripeCount = m.UnreadableStripeCount
 	r.RepairedFragmentCount = m.RepairedFragmentCount
 	r.RepairedBytes = m.RepairedBytes
+	r.IsCountIncomplete = m.IsCountIncomplete
+	r.UnreachableDisksHash = m.UnreachableDisksHash
 	if rhs := m.DrainedDiskIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -184,6 +187,12 @@ func (this *RepairReport) EqualVT(that *RepairReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsCountIncomplete != that.IsCountIncomplete {
+		return false
+	}
+	if this.UnreachableDisksHash != that.UnreachableDisksHash {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -344,6 +353,22 @@ func (m *RepairReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnreachableDisksHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnreachableDisksHash))
+		i--
+		dAtA[i] = 0x39
+	}
+	if m.IsCountIncomplete {
+		i--
+		if m.IsCountIncomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.DrainedDiskIds) > 0 {
 		var pksize2 int
 		for _, num := range m.DrainedDiskIds {
@@ -460,6 +485,12 @@ func (m *RepairReport) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsCountIncomplete {
+		n += 2
+	}
+	if m.UnreachableDisksHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -944,6 +975,36 @@ func (m *RepairReport) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DrainedDiskIds", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCountIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCountIncomplete = bool(v != 0)
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableDisksHash", wireType)
+			}
+			m.UnreachableDisksHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreachableDisksHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

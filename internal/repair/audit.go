@@ -68,8 +68,9 @@ func (s *Service) runContinuousAudit() {
 func (s *Service) runCycles(activity string, visit func(*leader) error) {
 	for async.Sleep(s.ctx, s.topology.Load().view.Settings().RepairDelay()) == nil {
 		for _, l := range s.listLeaders() {
-			if err := visit(l); err != nil && l.ctx.Err() == nil && l.checkTerm() == nil {
-				l.logger.Warn("background work failed and will be retried", "activity", activity, "error", err)
+			err := visit(l)
+			if err != nil {
+				l.logFailure(l.ctx, activity, err)
 			}
 		}
 	}
@@ -115,24 +116,31 @@ func (l *leader) auditDisks(disks diskSet, limiter *rate.Limiter) (diskSet, erro
 // handleDamage repairs a few damaged stripes at once. If there are many, or one
 // stays damaged, it leaves their disks to a round, which orders and retries the repairs.
 func (l *leader) handleDamage(ctx context.Context, inspections []inspection) {
-	inspections = slices.DeleteFunc(inspections, func(i inspection) bool { return i.damaged == 0 })
-	if len(inspections) == 0 {
-		return
+	inspections = slices.DeleteFunc(inspections, inspection.isUndamaged)
+	if len(inspections) <= maxDirectRepairs {
+		inspections = l.repairDirectly(ctx, inspections)
 	}
-	group, suspectDisks := &rebuildGroup{leader: l, purpose: purposeRepair}, diskSet{}
-	for _, inspected := range inspections {
-		inspected.addDisksTo(suspectDisks, inspected.damaged)
-		if len(inspections) > maxDirectRepairs {
+	if len(inspections) > 0 {
+		l.recordDamage(inspections)
+	}
+}
+
+// repairDirectly returns the inspections of the stripes that it could not repair.
+func (l *leader) repairDirectly(ctx context.Context, inspections []inspection) []inspection {
+	group := &rebuildGroup{leader: l, purpose: purposeRepair}
+	for index, inspected := range inspections {
+		l.logger.Warn("found a stripe with missing or corrupt fragments",
+			"attempt", protocol.AttemptID(inspected.stripe.AttemptId), "count", inspected.damaged.countFragments())
+		health := l.topology.Load().evaluateStripe(inspected)
+		plan := l.planRepair(health)
+		if len(plan.GetDiskIds()) < health.misplaced.countFragments() {
 			continue
 		}
-		l.logger.Warn("found a stripe with missing or corrupt fragments", "attempt", protocol.AttemptID(inspected.stripe.AttemptId), "count", inspected.damaged.countFragments())
-		health := l.topology.Load().evaluateStripe(inspected)
-		if plan := l.planRepair(health); plan != nil && len(plan.DiskIds) == health.misplaced.countFragments() && group.startRebuild(ctx, plan, nil) != nil {
+		err := group.startRebuild(ctx, plan, health.computePriority(), func() { inspections[index].damaged = 0 })
+		if err != nil {
 			break
 		}
 	}
-	if group.waitForRebuilds() < len(inspections) {
-		l.addDisks(l.suspectDisks, suspectDisks)
-		async.Notify(l.roundSignal)
-	}
+	group.waitForRebuilds()
+	return slices.DeleteFunc(inspections, inspection.isUndamaged)
 }

@@ -36,6 +36,8 @@ type inspection struct {
 	damaged, unanswered fragmentSet
 }
 
+func (i inspection) isUndamaged() bool { return i.damaged == 0 }
+
 func (i inspection) addDisksTo(disks diskSet, fragments fragmentSet) {
 	for fragmentIndex, diskID := range i.stripe.DiskIds {
 		if fragments.hasIndex(fragmentIndex) {

@@ -18,28 +18,40 @@ type leader struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	logger *slog.Logger
-	// roundSignal and auditSignal wake runRounds and runPromptAudits.
-	roundSignal, auditSignal chan struct{}
+	// The signals wake runCounts, runRounds and runPromptAudits.
+	countSignal, roundSignal, auditSignal chan struct{}
 
 	mutex  sync.Mutex
 	report *protocol.RepairReport
-	// suspectDisks may lack fragments that the map says they have, so a round checks each of theirs.
-	suspectDisks   diskSet
-	unauditedDisks diskSet
-	cancelRound    context.CancelFunc
+	// suspectDisks may lack fragments that the map says they have, so a count checks each of theirs.
+	suspectDisks    diskSet
+	unauditedDisks  diskSet
+	cancelCount     context.CancelFunc
+	cancelRebalance context.CancelFunc
+	// isCountStale means that a disk's health has changed since the latest count began.
+	isCountStale bool
+	// activeRound is the latest round that was started. Either round may be nil.
+	activeRound, nextRound *round
 }
 
 func startLeader(r replica) *leader {
 	l := &leader{
 		replica: r, logger: r.options.Logger.With("shard", r.shardID),
-		roundSignal: make(chan struct{}, 1), auditSignal: make(chan struct{}, 1),
-		report: &protocol.RepairReport{}, suspectDisks: diskSet{}, unauditedDisks: diskSet{}, cancelRound: func() {},
+		countSignal:     make(chan struct{}, 1),
+		roundSignal:     make(chan struct{}, 1),
+		auditSignal:     make(chan struct{}, 1),
+		report:          &protocol.RepairReport{IsCountIncomplete: true},
+		suspectDisks:    diskSet{},
+		unauditedDisks:  diskSet{},
+		cancelCount:     func() {},
+		cancelRebalance: func() {},
 	}
 	l.ctx, l.cancel = context.WithCancel(r.ctx)
 	// The previous leader may not have finished an audit.
 	for diskID := range r.topology.Load().health {
 		l.unauditedDisks[diskID] = true
 	}
+	r.workers.Go(l.runCounts)
 	r.workers.Go(l.runRounds)
 	r.workers.Go(l.runPromptAudits)
 	return l
@@ -54,15 +66,23 @@ func (l *leader) handleChange(change topologyChange) {
 	if len(change.reopenedDiskIDs) > 0 {
 		l.workers.Go(func() { l.repeatAudit(change.reopenedDiskIDs) })
 	}
-	if change.isRoundObsolete {
-		l.cancelRound()
+	if change.isCountObsolete {
+		l.cancelCount()
 	}
 	if change.hasHealthChanged {
-		async.Notify(l.roundSignal)
+		l.invalidateCountLocked()
 	}
 	async.Notify(l.auditSignal)
 }
 
+// logFailure logs err unless ctx or the term has ended.
+func (l *leader) logFailure(ctx context.Context, activity string, err error) {
+	if ctx.Err() == nil && l.checkTerm() == nil {
+		l.logger.Warn("background work failed and will be retried", "activity", activity, "error", err)
+	}
+}
+
+// updateReport calls update with the mutex held.
 func (l *leader) updateReport(update func(*protocol.RepairReport)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

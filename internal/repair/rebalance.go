@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"context"
 	"math"
 
 	"golang.org/x/time/rate"
@@ -24,7 +25,7 @@ const (
 
 func (s *Service) runRebalancer() {
 	limiter := rate.NewLimiter(0, protocol.MaxFragmentBytes)
-	s.runCycles(purposeRebalance, func(l *leader) error { return l.rebalanceShard(limiter) })
+	s.runCycles(purposeRebalance, func(l *leader) error { return l.rebalanceUntilDegraded(limiter) })
 }
 
 // computeDeviations returns each healthy disk's utilization relative to the mean, minus 1.
@@ -77,10 +78,28 @@ func (l *leader) computeExcessBytes(topology *topology, deviations map[uint32]fl
 	return excessBytes, err
 }
 
-func (l *leader) rebalanceShard(limiter *rate.Limiter) error {
+// rebalanceUntilDegraded rebalances the shard while it has no degraded stripe.
+func (l *leader) rebalanceUntilDegraded(limiter *rate.Limiter) error {
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	l.mutex.Lock()
+	l.cancelRebalance = cancel
+	mayBeDegraded := l.report.DegradedStripeCount > 0 || l.report.IsCountIncomplete
+	l.mutex.Unlock()
+	if mayBeDegraded {
+		return nil
+	}
+	err := l.rebalanceShard(ctx, limiter)
+	if ctx.Err() != nil {
+		err = nil
+	}
+	return err
+}
+
+func (l *leader) rebalanceShard(ctx context.Context, limiter *rate.Limiter) error {
 	topology := l.topology.Load()
 	deviations, isImbalanced := topology.computeDeviations()
-	if !isImbalanced || l.GetReport(l.shardID).DegradedStripeCount > 0 {
+	if !isImbalanced {
 		return nil
 	}
 	excessBytes, err := l.computeExcessBytes(topology, deviations)
@@ -107,10 +126,11 @@ func (l *leader) rebalanceShard(limiter *rate.Limiter) error {
 			if plan == nil {
 				continue
 			}
-			if err := limiter.WaitN(l.ctx, max(stripe.FragmentSize(), minMoveCostBytes)); err != nil {
+			if err := limiter.WaitN(ctx, max(stripe.FragmentSize(), minMoveCostBytes)); err != nil {
 				return err
 			}
-			if err := group.startRebuild(l.ctx, plan, nil); err != nil {
+			err := group.startRebuild(ctx, plan, priorityMove, nil)
+			if err != nil {
 				return err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/shard"
@@ -18,6 +19,13 @@ const rebuildTimeout = 90 * time.Second
 
 // targetChoiceCount is the number of random valid targets of which the least busy is used.
 const targetChoiceCount = 4
+
+// priorityMove is the priority of drains and rebalancing, which add no redundancy. A lower value is more urgent:
+// the priority of a stripe with a fragment to rebuild is its number of spare fragments.
+const priorityMove = protocol.MaxStripeFragments
+
+// movePollInterval is how often a preempted move checks whether the repairs have ended.
+const movePollInterval = 100 * time.Millisecond
 
 // Values of the metrics' purpose label.
 const (
@@ -44,6 +52,15 @@ func (t *topology) evaluateStripe(inspected inspection) stripeHealth {
 		}
 	}
 	return health
+}
+
+func (h stripeHealth) isReadable() bool { return h.countSpareFragments(h.unavailable) >= 0 }
+
+func (h stripeHealth) computePriority() int {
+	if h.misplaced&h.unavailable == 0 {
+		return priorityMove
+	}
+	return h.countSpareFragments(h.unavailable)
 }
 
 // pickTarget returns a disk for one fragment that obeys the placement rule together with the other diskIDs.
@@ -112,6 +129,31 @@ func (l *leader) planRepair(health stripeHealth) *protocol.ReplaceFragments {
 	return plan
 }
 
+// acquireRebuildSlot waits for a slot. A move gets none while any shard of the server has a repair to do.
+func (s *Service) acquireRebuildSlot(ctx context.Context, priority int) (release func(), err error) {
+	var repairCount int64
+	if priority < priorityMove {
+		repairCount = 1
+	}
+	for priority == priorityMove && s.activeRepairCount.Load() > 0 {
+		err = async.Sleep(ctx, movePollInterval)
+		if err != nil {
+			return nil, err
+		}
+	}
+	s.activeRepairCount.Add(repairCount)
+	weight := s.topology.Load().rebuildWeight
+	err = s.rebuildSlots.Acquire(ctx, weight)
+	if err != nil {
+		s.activeRepairCount.Add(-repairCount)
+		return nil, err
+	}
+	return func() {
+		s.rebuildSlots.Release(weight)
+		s.activeRepairCount.Add(-repairCount)
+	}, nil
+}
+
 // rebuildGroup runs plans concurrently, within the limit that all shards of the server share.
 type rebuildGroup struct {
 	leader         *leader
@@ -124,16 +166,18 @@ type rebuildGroup struct {
 
 // startRebuild waits for a slot until ctx ends. A started rebuild ends only with
 // the term, so that restarting a round discards no work. onSuccess may be nil.
-func (g *rebuildGroup) startRebuild(ctx context.Context, plan *protocol.ReplaceFragments, onSuccess func()) error {
+func (g *rebuildGroup) startRebuild(
+	ctx context.Context, plan *protocol.ReplaceFragments, priority int, onSuccess func(),
+) error {
 	l := g.leader
-	weight := l.topology.Load().rebuildWeight
-	if err := l.rebuildSlots.Acquire(ctx, weight); err != nil {
+	releaseSlot, err := l.acquireRebuildSlot(ctx, priority)
+	if err != nil {
 		return err
 	}
 	address := l.topology.Load().getAddress(plan.DiskIds[0])
 	l.rebuildLoad.addCount(address, 1)
 	g.running.Go(func() {
-		defer l.rebuildSlots.Release(weight)
+		defer releaseSlot()
 		defer l.rebuildLoad.addCount(address, -1)
 		if err := l.moveFragments(plan, g.purpose); err != nil {
 			l.failedRebuilds.Inc()

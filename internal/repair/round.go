@@ -4,152 +4,88 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/shard"
 )
 
-// A round counts the shard's stripes by redundancy, and then scans them once for
-// each number of spare fragments that needs repair, lowest first. So the least
+// round scans the shard once for each priority that a count has found. So the least
 // redundant stripes come first without a queue that grows with the shard.
+type round struct {
+	// priorities is in ascending order. The first is that of the scan in progress. Guarded by leader.mutex.
+	priorities   []int
+	suspectDisks diskSet
+	// cancel is set when the round starts.
+	cancel context.CancelFunc
+}
 
-// idleTimePerScan bounds the share of a processor that one shard's repeated rounds use.
-const idleTimePerScan = 100
-
-type stripeSummary struct {
-	degradedCount, unreadableCount uint64
-	// spareCounts holds the spare fragment counts of the readable stripes with a misplaced fragment.
-	spareCounts map[int]bool
-	// referencedDisks hold a fragment, or a replaced copy that readers may still use.
-	referencedDisks diskSet
-	suspectDisks    diskSet
-	readTime        time.Duration
+// scheduleRound replaces the next round. It preempts the active one if summary has more urgent stripes.
+func (l *leader) scheduleRound(summary *stripeSummary) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.nextRound = nil
+	if len(summary.priorities) == 0 {
+		return
+	}
+	l.nextRound = &round{priorities: slices.Sorted(maps.Keys(summary.priorities)), suspectDisks: summary.suspectDisks}
+	if l.activeRound != nil && l.nextRound.priorities[0] < l.activeRound.priorities[0] {
+		l.activeRound.cancel()
+	}
+	async.Notify(l.roundSignal)
 }
 
 func (l *leader) runRounds() {
-	for l.ctx.Err() == nil {
-		ctx, cancel := context.WithCancel(l.ctx)
-		l.mutex.Lock()
-		l.cancelRound = cancel
-		l.mutex.Unlock()
-		delay, err := l.runRound(ctx)
-		if err != nil {
-			if delay = l.topology.Load().getRetryInterval(); ctx.Err() == nil && l.checkTerm() == nil {
-				l.logger.Warn("a repair round failed", "error", err)
-			}
+	for {
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-l.roundSignal:
+			l.runNextRound()
 		}
-		cancel()
-		_ = async.WaitForSignal(l.ctx, l.roundSignal, delay)
 	}
 }
 
-// runRound returns the delay before the next round.
-func (l *leader) runRound(ctx context.Context) (time.Duration, error) {
-	topology := l.topology.Load()
-	drainingDiskIDs, err := l.fenceDisks(ctx, topology)
-	if err != nil {
-		return 0, err
+func (l *leader) runNextRound() {
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	active := l.activateNextRound(cancel)
+	if active == nil {
+		return
 	}
-	summary, err := l.summarizeStripes(ctx, topology)
-	if err != nil {
-		return 0, err
-	}
-	drainedDiskIDs := slices.DeleteFunc(slices.Clone(drainingDiskIDs), func(diskID uint32) bool { return summary.referencedDisks[diskID] })
-	l.updateReport(func(report *protocol.RepairReport) {
-		report.DegradedStripeCount, report.UnreadableStripeCount, report.DrainedDiskIds = summary.degradedCount, summary.unreadableCount, drainedDiskIDs
-	})
 	repairedCount := 0
-	for _, spareCount := range slices.Sorted(maps.Keys(summary.spareCounts)) {
-		count, err := l.repairStripes(ctx, spareCount, summary.suspectDisks)
-		if err != nil {
-			return 0, err
-		}
+	priorities := active.priorities
+	for index, priority := range priorities {
+		l.mutex.Lock()
+		active.priorities = priorities[index:]
+		l.mutex.Unlock()
+		count, err := l.repairStripes(ctx, priority, active.suspectDisks)
 		repairedCount += count
+		if err != nil {
+			l.logFailure(ctx, purposeRepair, err)
+			break
+		}
 	}
 	if repairedCount > 0 {
 		l.logger.Info("repaired stripes", "count", repairedCount)
-		return 0, nil
-	}
-	// A lost disk is not fenced, so even after a clean round a late commit may name it.
-	delay := topology.view.Settings().RepairDelay()
-	if summary.degradedCount > 0 || len(summary.suspectDisks) > 0 || len(drainedDiskIDs) < len(drainingDiskIDs) {
-		delay = topology.getRetryInterval()
-	}
-	return max(delay, idleTimePerScan*summary.readTime), nil
-}
-
-// fenceDisks records the map's draining and removed disks in the shard, and returns
-// the draining ones. No commit can name them afterwards, so a later scan misses none of their fragments.
-func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDiskIDs []uint32, _ error) {
-	fence, fencedDisks := &protocol.FenceDisks{}, l.machine.GetStats().FencedDisks
-	for _, disk := range topology.view.Disks() {
-		switch state := topology.health[disk.Id].state; {
-		case state == protocol.State_STATE_DRAINING:
-			drainingDiskIDs = append(drainingDiskIDs, disk.Id)
-			if fencedDisks[disk.Id] < state {
-				fence.DrainingDiskIds = append(fence.DrainingDiskIds, disk.Id)
-			}
-		case state == protocol.State_STATE_REMOVED && fencedDisks[disk.Id] < state:
-			fence.RemovedDiskIds = append(fence.RemovedDiskIds, disk.Id)
-		}
-	}
-	if fence.SizeVT() == 0 {
-		return drainingDiskIDs, nil
-	}
-	return drainingDiskIDs, l.proposeCommand(ctx, &protocol.Command{Operation: &protocol.Command_FenceDisks{FenceDisks: fence}})
-}
-
-// summarizeStripes also clears the suspicion of each disk that has all its fragments.
-func (l *leader) summarizeStripes(ctx context.Context, topology *topology) (*stripeSummary, error) {
-	summary := &stripeSummary{spareCounts: map[int]bool{}, referencedDisks: diskSet{}, suspectDisks: diskSet{}}
-	scope := checkScope{disks: l.takeReachableDisks(l.suspectDisks)}
-	if len(scope.disks) == 0 && !topology.hasUnhealthyDisk {
-		return summary, nil
-	}
-	var err error
-	summary.readTime, err = l.scanStripes(ctx, func(records []shard.StripeRecord) error {
-		inspections, err := l.inspectStripes(ctx, listStripes(records), scope)
-		for index, inspected := range inspections {
-			summary.addStripe(topology.evaluateStripe(inspected), records[index])
-		}
-		// A large shard takes minutes to scan, so the counts so far are reported as lower bounds.
-		l.updateReport(func(report *protocol.RepairReport) {
-			report.DegradedStripeCount = max(report.DegradedStripeCount, summary.degradedCount)
-			report.UnreadableStripeCount = max(report.UnreadableStripeCount, summary.unreadableCount)
-		})
-		return err
-	})
-	if err == nil {
-		err = l.confirmLeadership(ctx)
-	}
-	if err != nil {
-		summary.suspectDisks = scope.disks
-	}
-	l.addDisks(l.suspectDisks, summary.suspectDisks)
-	return summary, err
-}
-
-func (s *stripeSummary) addStripe(health stripeHealth, record shard.StripeRecord) {
-	for _, diskIDs := range [][]uint32{record.Stripe.DiskIds, record.RetiredDiskIDs} {
-		for _, diskID := range diskIDs {
-			s.referencedDisks[diskID] = true
-		}
-	}
-	health.addDisksTo(s.suspectDisks, health.damaged|health.unanswered)
-	if health.unavailable != 0 {
-		s.degradedCount++
-	}
-	if spareCount := health.countSpareFragments(health.unavailable); spareCount < 0 {
-		s.unreadableCount++
-	} else if health.misplaced != 0 {
-		s.spareCounts[spareCount] = true
+		async.Notify(l.countSignal)
 	}
 }
 
-// repairStripes repairs the stripes with at most maxSpareCount spare fragments, and returns how many it repaired.
-func (l *leader) repairStripes(ctx context.Context, maxSpareCount int, suspectDisks diskSet) (int, error) {
+// activateNextRound returns nil if no round is scheduled.
+func (l *leader) activateNextRound(cancel context.CancelFunc) *round {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.activeRound = l.nextRound
+	l.nextRound = nil
+	if l.activeRound != nil {
+		l.activeRound.cancel = cancel
+	}
+	return l.activeRound
+}
+
+// repairStripes repairs the stripes whose priority is at most maxPriority, and returns how many it repaired.
+func (l *leader) repairStripes(ctx context.Context, maxPriority int, suspectDisks diskSet) (int, error) {
 	group := &rebuildGroup{leader: l, purpose: purposeRepair}
 	_, err := l.scanStripes(ctx, func(records []shard.StripeRecord) error {
 		inspections, err := l.inspectStripes(ctx, listStripes(records), checkScope{disks: suspectDisks})
@@ -158,13 +94,16 @@ func (l *leader) repairStripes(ctx context.Context, maxSpareCount int, suspectDi
 		}
 		for _, inspected := range inspections {
 			health := l.topology.Load().evaluateStripe(inspected)
-			if health.misplaced == 0 || health.countSpareFragments(health.unavailable) > maxSpareCount {
+			if health.misplaced == 0 || health.computePriority() > maxPriority {
 				continue
 			}
-			if plan := l.planRepair(health); plan != nil {
-				if err := group.startRebuild(ctx, plan, func() { l.recordProgress(health, plan) }); err != nil {
-					return err
-				}
+			plan := l.planRepair(health)
+			if plan == nil {
+				continue
+			}
+			err := group.startRebuild(ctx, plan, health.computePriority(), func() { l.recordProgress(health, plan) })
+			if err != nil {
+				return err
 			}
 		}
 		return nil

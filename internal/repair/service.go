@@ -55,6 +55,8 @@ type Service struct {
 	rebuildSlots       *semaphore.Weighted
 	rebuildLoad        serverLoad
 	promptAuditLimiter *rate.Limiter
+	// activeRepairCount counts the rebuilds below priorityMove that hold or await a slot.
+	activeRepairCount atomic.Int64
 
 	checkedFragments, damagedFragments, failedRebuilds prometheus.Counter
 	movedFragments, movedBytes                         *prometheus.CounterVec
@@ -107,11 +109,11 @@ func (s *Service) Close() {
 	s.workers.Wait()
 }
 
-// GetReport returns the repair state of a shard, which is empty unless this server leads it.
+// GetReport returns the repair state of a shard, which is incomplete unless this server leads it.
 func (s *Service) GetReport(shardID uint32) *protocol.RepairReport {
 	l := s.getLeader(shardID)
 	if l == nil {
-		return &protocol.RepairReport{}
+		return &protocol.RepairReport{IsCountIncomplete: true}
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

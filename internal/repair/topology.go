@@ -41,10 +41,8 @@ type topology struct {
 func newTopology(view *clustermap.View) *topology {
 	t := &topology{view: view, picker: placement.NewPicker(view), health: map[uint32]diskHealth{}}
 	for _, disk := range view.Disks() {
-		node := view.Node(disk.NodeId)
-		state := max(disk.State, node.GetState())
-		isGone := state == protocol.State_STATE_LOST || state == protocol.State_STATE_REMOVED
-		health := diskHealth{state: state, isUnreachable: isGone || node.GetIsDown() || disk.IsOffline}
+		state := view.GetDiskState(disk)
+		health := diskHealth{state: state, isUnreachable: view.IsDiskUnreachable(disk)}
 		t.health[disk.Id] = health
 		t.hasUnhealthyDisk = t.hasUnhealthyDisk || (health != diskHealth{} && state != protocol.State_STATE_REMOVED)
 	}
@@ -73,17 +71,18 @@ func (t *topology) getRetryInterval() time.Duration {
 type topologyChange struct {
 	// hasHealthChanged includes the addition of a disk.
 	hasHealthChanged bool
-	// isRoundObsolete means that a new evacuation changes the order of a round in progress, or that every disk has returned.
-	isRoundObsolete bool
+	// isCountObsolete means that a disk must newly be evacuated, or that every disk has returned. Other changes
+	// let a count in progress finish, since a flapping server would otherwise prevent every repair.
+	isCountObsolete bool
 	reopenedDiskIDs []uint32
 }
 
 func compareTopologies(previous, current *topology) (change topologyChange) {
-	change.isRoundObsolete = previous.hasUnhealthyDisk && !current.hasUnhealthyDisk
+	change.isCountObsolete = previous.hasUnhealthyDisk && !current.hasUnhealthyDisk
 	for _, disk := range current.view.Disks() {
 		previousDisk, previousHealth, health := previous.view.Disk(disk.Id), previous.health[disk.Id], current.health[disk.Id]
 		change.hasHealthChanged = change.hasHealthChanged || previousDisk == nil || health != previousHealth
-		change.isRoundObsolete = change.isRoundObsolete || (health.mustEvacuate() && !previousHealth.mustEvacuate())
+		change.isCountObsolete = change.isCountObsolete || (health.mustEvacuate() && !previousHealth.mustEvacuate())
 		if previousDisk != nil && disk.OpenCount > previousDisk.OpenCount {
 			change.reopenedDiskIDs = append(change.reopenedDiskIDs, disk.Id)
 		}

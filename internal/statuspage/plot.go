@@ -48,7 +48,8 @@ func buildPlots(samples []*protocol.ActivitySample) []plot {
 			series{"p99", func(s *sample) float64 { return float64(s.CommitP99Us) }}, series{"p50", func(s *sample) float64 { return float64(s.CommitP50Us) }}),
 		buildPlot("Lookup latency, rounded up to a power of two", samples, 10, formatMicroseconds,
 			series{"p99", func(s *sample) float64 { return float64(s.LookupP99Us) }}, series{"p50", func(s *sample) float64 { return float64(s.LookupP50Us) }}),
-		buildPlot("Degraded stripes", samples, 10, formatNumber, series{"stripes", func(s *sample) float64 { return float64(s.DegradedStripeCount) }}),
+		buildPlot("Degraded stripes", samples, 10, formatNumber,
+			series{"counted so far", func(s *sample) float64 { return float64(s.DegradedStripeCount) }}),
 		buildPlot("Repair", samples, 2, formatByteRate, series{"rebuilt or moved", (*sample).GetRepairedBytesPerSecond}),
 		buildPlot("Reclamation", samples, 2, formatByteRate, series{"reclaimed", (*sample).GetReclaimedBytesPerSecond}),
 	}

@@ -153,13 +153,7 @@ func (s *Server) register(ctx context.Context) {
 		response, err := s.options.Agent.Register(ctx, s.options.Node, records)
 		s.isRefused.Store(err != nil)
 		if err == nil {
-			s.options.Agent.StartHeartbeats(response.NodeId, func(heartbeat *protocol.HeartbeatRequest) {
-				for i, diskID := range response.DiskIds[:min(len(response.DiskIds), len(s.disks))] {
-					if diskID != 0 {
-						heartbeat.Disks = append(heartbeat.Disks, s.disks[i].newReport(diskID))
-					}
-				}
-			})
+			s.startHeartbeats(response)
 			return
 		}
 		if ctx.Err() == nil {
@@ -169,6 +163,29 @@ func (s *Server) register(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// startHeartbeats reports the registered disks, and each directory that neither opened nor has a disk in the map.
+func (s *Server) startHeartbeats(registration *protocol.RegisterNodeResponse) {
+	var missingDisks []*protocol.DiskReport
+	for _, d := range s.disks {
+		isListed := slices.ContainsFunc(s.options.Router.View().Disks(), func(record *protocol.Disk) bool {
+			isRemoved := record.State == protocol.State_STATE_REMOVED
+			return record.NodeId == registration.NodeId && record.Path == d.path && !isRemoved
+		})
+		if d.storeID == 0 && !isListed {
+			missingDisks = append(missingDisks, &protocol.DiskReport{Path: d.path, IsOffline: true})
+		}
+	}
+	diskIDs := registration.DiskIds[:min(len(registration.DiskIds), len(s.disks))]
+	s.options.Agent.StartHeartbeats(registration.NodeId, func(heartbeat *protocol.HeartbeatRequest) {
+		for index, diskID := range diskIDs {
+			if diskID != 0 {
+				heartbeat.Disks = append(heartbeat.Disks, s.disks[index].newReport(diskID))
+			}
+		}
+		heartbeat.Disks = append(heartbeat.Disks, missingDisks...)
+	})
 }
 
 // findDisk returns the disk that the map knows as diskID, if it has a store.

@@ -1,0 +1,180 @@
+package repair
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/async"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/shard"
+)
+
+// A count scans the shard's stripes, reports how many are degraded, and schedules a round for those that need one.
+// It runs beside the rounds, which can take days, so the report follows a failure within one scan.
+
+// idleTimePerScan bounds the share of a processor that one shard's repeated counts use.
+const idleTimePerScan = 100
+
+// stripeSummary is the result of a count.
+type stripeSummary struct {
+	degradedCount, unreadableCount uint64
+	// priorities holds the priority of each readable stripe with a misplaced fragment.
+	priorities map[int]bool
+	// referencedDisks hold a fragment, or a replaced copy that readers may still use.
+	referencedDisks diskSet
+	suspectDisks    diskSet
+	// hasUnansweredDisk means that a suspect disk did not say which fragments it has.
+	hasUnansweredDisk bool
+	readTime          time.Duration
+}
+
+func (l *leader) runCounts() {
+	for l.ctx.Err() == nil {
+		ctx, cancel := context.WithCancel(l.ctx)
+		l.mutex.Lock()
+		l.cancelCount = cancel
+		l.isCountStale = false
+		l.mutex.Unlock()
+		delay, err := l.countStripes(ctx)
+		if err != nil {
+			delay = l.topology.Load().getRetryInterval()
+			l.logFailure(ctx, "count", err)
+		}
+		cancel()
+		_ = async.WaitForSignal(l.ctx, l.countSignal, delay)
+	}
+}
+
+// invalidateCountLocked marks the report as incomplete until a count that starts after the call has ended.
+func (l *leader) invalidateCountLocked() {
+	l.isCountStale = true
+	l.report.IsCountIncomplete = true
+	async.Notify(l.countSignal)
+}
+
+// countStripes returns the delay before the next count.
+func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
+	topology := l.topology.Load()
+	drainingDiskIDs, err := l.fenceDisks(ctx, topology)
+	if err != nil {
+		return 0, err
+	}
+	summary, err := l.summarizeStripes(ctx, topology)
+	if err != nil {
+		return 0, err
+	}
+	isReferenced := func(diskID uint32) bool { return summary.referencedDisks[diskID] }
+	drainedDiskIDs := slices.DeleteFunc(slices.Clone(drainingDiskIDs), isReferenced)
+	l.updateReport(func(report *protocol.RepairReport) {
+		report.DegradedStripeCount = summary.degradedCount
+		report.UnreadableStripeCount = summary.unreadableCount
+		report.DrainedDiskIds = drainedDiskIDs
+		report.IsCountIncomplete = l.isCountStale || summary.hasUnansweredDisk
+		report.UnreachableDisksHash = topology.view.HashUnreachableDisks()
+	})
+	l.scheduleRound(summary)
+
+	// A lost disk is not fenced, so even after a clean count a late commit may name it.
+	delay := topology.view.Settings().RepairDelay()
+	if summary.degradedCount > 0 || len(summary.suspectDisks) > 0 || len(drainedDiskIDs) < len(drainingDiskIDs) {
+		delay = topology.getRetryInterval()
+	}
+	return max(delay, idleTimePerScan*summary.readTime), nil
+}
+
+// fenceDisks records the map's draining and removed disks in the shard, and returns
+// the draining ones. No commit can name them afterwards, so a later scan misses none of their fragments.
+func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDiskIDs []uint32, _ error) {
+	fence, fencedDisks := &protocol.FenceDisks{}, l.machine.GetStats().FencedDisks
+	for _, disk := range topology.view.Disks() {
+		switch state := topology.health[disk.Id].state; {
+		case state == protocol.State_STATE_DRAINING:
+			drainingDiskIDs = append(drainingDiskIDs, disk.Id)
+			if fencedDisks[disk.Id] < state {
+				fence.DrainingDiskIds = append(fence.DrainingDiskIds, disk.Id)
+			}
+		case state == protocol.State_STATE_REMOVED && fencedDisks[disk.Id] < state:
+			fence.RemovedDiskIds = append(fence.RemovedDiskIds, disk.Id)
+		}
+	}
+	if fence.SizeVT() == 0 {
+		return drainingDiskIDs, nil
+	}
+	return drainingDiskIDs, l.proposeCommand(ctx, &protocol.Command{Operation: &protocol.Command_FenceDisks{FenceDisks: fence}})
+}
+
+// summarizeStripes also clears the suspicion of each disk that has all its fragments.
+func (l *leader) summarizeStripes(ctx context.Context, topology *topology) (*stripeSummary, error) {
+	summary := &stripeSummary{priorities: map[int]bool{}, referencedDisks: diskSet{}, suspectDisks: diskSet{}}
+	scope := checkScope{disks: l.takeReachableDisks(l.suspectDisks)}
+	if len(scope.disks) == 0 && !topology.hasUnhealthyDisk {
+		return summary, nil
+	}
+	var err error
+	summary.readTime, err = l.scanStripes(ctx, func(records []shard.StripeRecord) error {
+		inspections, err := l.inspectStripes(ctx, listStripes(records), scope)
+		for index, inspected := range inspections {
+			summary.addStripe(l.topology.Load().evaluateStripe(inspected), records[index])
+		}
+		// A large shard takes minutes to scan.
+		l.raiseCounts(summary)
+		return err
+	})
+	if err == nil {
+		err = l.confirmLeadership(ctx)
+	}
+	if err != nil {
+		summary.suspectDisks = scope.disks
+	}
+	l.addDisks(l.suspectDisks, summary.suspectDisks)
+	return summary, err
+}
+
+// raiseCounts reports the counts of a part of the shard as lower bounds. A degraded stripe ends a rebalance.
+func (l *leader) raiseCounts(partial *stripeSummary) {
+	l.updateReport(func(report *protocol.RepairReport) {
+		report.DegradedStripeCount = max(report.DegradedStripeCount, partial.degradedCount)
+		report.UnreadableStripeCount = max(report.UnreadableStripeCount, partial.unreadableCount)
+		if partial.degradedCount > 0 {
+			l.cancelRebalance()
+		}
+	})
+}
+
+// recordDamage reports stripes that remain damaged, and has their disks checked by the next count.
+func (l *leader) recordDamage(inspections []inspection) {
+	summary := &stripeSummary{suspectDisks: diskSet{}}
+	for _, inspected := range inspections {
+		summary.addHealth(l.topology.Load().evaluateStripe(inspected))
+	}
+	l.raiseCounts(summary)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	maps.Copy(l.suspectDisks, summary.suspectDisks)
+	l.invalidateCountLocked()
+}
+
+func (s *stripeSummary) addStripe(health stripeHealth, record shard.StripeRecord) {
+	for _, diskIDs := range [][]uint32{record.Stripe.DiskIds, record.RetiredDiskIDs} {
+		for _, diskID := range diskIDs {
+			s.referencedDisks[diskID] = true
+		}
+	}
+	s.addHealth(health)
+	if health.isReadable() && health.misplaced != 0 {
+		s.priorities[health.computePriority()] = true
+	}
+}
+
+func (s *stripeSummary) addHealth(health stripeHealth) {
+	health.addDisksTo(s.suspectDisks, health.damaged|health.unanswered)
+	s.hasUnansweredDisk = s.hasUnansweredDisk || health.unanswered != 0
+	if health.unavailable != 0 {
+		s.degradedCount++
+	}
+	if !health.isReadable() {
+		s.unreadableCount++
+	}
+}
