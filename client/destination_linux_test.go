@@ -165,7 +165,9 @@ func TestDownloadNeverMixesWithOtherFiles(t *testing.T) {
 		}
 
 		directory := t.TempDir()
-		createFile := func(client.Progress) { assert.NoError(t, os.WriteFile(directory+"/log", []byte("local"), 0o600)) }
+		createFile := func(client.Progress) {
+			assert.NoError(t, os.WriteFile(directory+"/log", []byte("local"), 0o600))
+		}
 		_, err := f.store.Download(f.ctx, bucket, "0", directory, client.DownloadOptions{Progress: createFile})
 		require.ErrorContains(t, err, "not empty")
 		requireRun(t, fstest.MapFS{"log": {Data: []byte("local")}}, directory)

@@ -51,11 +51,11 @@ var (
 
 	// ErrSourceSize means that the source's length differs from the declared size.
 	ErrSourceSize = errors.New("source length differs from the declared size")
-	// ErrFileChanged means that a file was modified while it was read.
+	// ErrFileChanged means that a file was modified while it was read, or a directory while it was published.
 	ErrFileChanged = errors.New("file changed while it was read")
 	// ErrInvalidManifest means that a manifest is malformed or has an unknown format version.
 	ErrInvalidManifest = errors.New("invalid manifest")
-	// ErrVersionChanged means that a file of a run no longer has the version that the manifest names.
+	// ErrVersionChanged means that a file of a run no longer has the content that the manifest describes.
 	ErrVersionChanged = errors.New("object differs from the manifest")
 )
 

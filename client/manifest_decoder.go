@@ -69,7 +69,8 @@ func (d *manifestDecoder) startElement() {
 func (d *manifestDecoder) consumeDelimiter(expected json.Delim) error {
 	token, err := d.decoder.Token()
 	if err == nil && token != expected {
-		return fmt.Errorf("found %.80q before offset %d, expected %q", fmt.Sprint(token), d.decoder.InputOffset(), expected)
+		return fmt.Errorf("found %.80q before offset %d, expected %q",
+			fmt.Sprint(token), d.decoder.InputOffset(), expected)
 	}
 	return err
 }

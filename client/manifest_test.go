@@ -73,7 +73,7 @@ func TestManifestStructure(t *testing.T) {
 	}
 
 	valid := formatManifest("a", "b")
-	for length := range len(valid) {
+	for length := range valid {
 		_, err := parseManifest(valid[:length])
 		require.ErrorIs(t, err, ErrInvalidManifest, "truncated to %d bytes", length)
 	}
@@ -97,7 +97,8 @@ func TestMalformedManifestIsRefusedInBoundedMemory(t *testing.T) {
 		{`"files":[`, ` `, `{}]}`},
 		{`"unknown":[`, `0,`, `0]}`},
 	} {
-		encoded := []byte(`{"format_version":1,` + parts[0] + strings.Repeat(parts[1], inputBytes/len(parts[1])) + parts[2])
+		filler := strings.Repeat(parts[1], inputBytes/len(parts[1]))
+		encoded := []byte(`{"format_version":1,` + parts[0] + filler + parts[2])
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		_, err := parseManifest(encoded)

@@ -194,7 +194,7 @@ func isKeyOccupied(err error) bool {
 func explainWriteOnce(err error) error {
 	failure, isWrapped := errors.AsType[*Error](err)
 	if isWrapped && errors.Is(err, ErrPreconditionFailed) {
-		failure.Err = fmt.Errorf("%w, but was deleted from a write-once bucket; publish under a new prefix", failure.Err)
+		failure.Err = fmt.Errorf("%w, but was deleted from a write-once bucket; use a new prefix", failure.Err)
 	}
 	return err
 }

@@ -50,11 +50,12 @@ func (f *fixture) deleteKey(key string) error {
 func (f *fixture) putMultipart(key string, data []byte) {
 	upload, err := f.store.CreateUpload(f.ctx, bucket, key, client.UploadOptions{})
 	require.NoError(f.t, err)
-	staged, err := f.store.StagePart(f.ctx, bucket, key, upload.UploadID, 1, bytes.NewReader(data), client.PartOptions{})
+	uploadID := upload.UploadID
+	staged, err := f.store.StagePart(f.ctx, bucket, key, uploadID, 1, bytes.NewReader(data), client.PartOptions{})
 	require.NoError(f.t, err)
 	part, err := staged.Finish(f.ctx, client.CommitOptions{})
 	require.NoError(f.t, err)
-	_, err = f.store.CompleteUpload(f.ctx, bucket, key, upload.UploadID, []client.PartInfo{part}, client.CompleteOptions{})
+	_, err = f.store.CompleteUpload(f.ctx, bucket, key, uploadID, []client.PartInfo{part}, client.CompleteOptions{})
 	require.NoError(f.t, err)
 }
 
@@ -137,7 +138,8 @@ func TestPublishChecksItsObjectsBeforeTheCommit(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		run := generateSmallRun()
 		directory := writeRun(t, run)
-		require.NoError(t, f.publishWithChange(directory, "deleted", func() error { return f.deleteKey("deleted/log") }))
+		deleteLog := func() error { return f.deleteKey("deleted/log") }
+		require.NoError(t, f.publishWithChange(directory, "deleted", deleteLog))
 		f.requireDownload("deleted", run)
 
 		err := f.publishWithChange(directory, "replaced", func() error {

@@ -15,7 +15,9 @@ import (
 
 func TestFlagValuesAreLiteral(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		expected := map[string]string{"q": `"x"`, "list": "a=1,b=2", "json": `{"a":"=","b":2}`, "empty": "", "space": " x "}
+		expected := map[string]string{
+			"q": `"x"`, "list": "a=1,b=2", "json": `{"a":"=","b":2}`, "empty": "", "space": " x ",
+		}
 		arguments := []string{"put", "-", "runs/key"}
 		for name, value := range expected {
 			arguments = append(arguments, "--metadata", name+"="+value)

@@ -78,7 +78,8 @@ func (a *application) newKeyCreateCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&readBuckets, "read", nil, "grant reading and listing `BUCKET`, or '*' for all; repeatable")
-	flags.StringArrayVar(&writeBuckets, "write", nil, "grant writing and deleting in `BUCKET`, or '*' for all; repeatable")
+	flags.StringArrayVar(&writeBuckets, "write", nil,
+		"grant writing and deleting in `BUCKET`, or '*' for all; repeatable")
 	flags.BoolVar(&isAdmin, "admin", false, "grant everything, including changes to the cluster")
 	flags.StringVar(&outputPath, "output", "", "write a client configuration with the new key to `FILE`")
 	command.MarkFlagsOneRequired("read", "write", "admin")

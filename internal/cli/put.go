@@ -27,7 +27,8 @@ func (a *application) newPutCommand() *cobra.Command {
 		Use:   "put FILE|- BUCKET/KEY",
 		Short: "Store a file, standard input or a command's output as an object",
 		Long: "Store a file, standard input or a command's output as an object.\n" +
-			"The end of a pipe does not show whether its producer failed. With --exec or --size, a failure commits nothing.",
+			"The end of a pipe does not show whether its producer failed.\n" +
+			"With --exec or --size, a failure commits nothing.",
 		Example: "  cpstore put reads.bam runs/42/reads.bam --if-absent\n" +
 			"  cpstore put --exec runs/42/sorted.bam -- samtools sort reads.bam",
 		Args: p.validateArguments,
@@ -83,7 +84,9 @@ func (p *putCommand) setSize(text string) error {
 	return nil
 }
 
-func (p *putCommand) putObject(ctx context.Context, store *client.Client, bucket, key string, arguments []string) error {
+func (p *putCommand) putObject(
+	ctx context.Context, store *client.Client, bucket, key string, arguments []string,
+) error {
 	bar := p.newProgressBar("put")
 	bar.set(0, p.options.Size)
 	p.options.Progress = bar.add

@@ -43,7 +43,8 @@ func checkNotPrefix(ctx context.Context, store *client.Client, bucket, key strin
 	}
 	// The delete of an ordinary key must need neither a read grant nor the other shards.
 	if err != nil && key == prefix {
-		return fmt.Errorf("nothing was deleted: %q is not an object, and may be a prefix: %s", bucket+"/"+key, err.Error())
+		return fmt.Errorf("nothing was deleted: %q is not an object, and may be a prefix: %s",
+			bucket+"/"+key, err.Error())
 	}
 	return nil
 }

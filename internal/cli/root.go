@@ -68,7 +68,8 @@ func (a *application) newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
 			// Cobra checks these after this hook.
-			err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups(), validateDurations(command))
+			err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+			err = errors.Join(err, validateDurations(command))
 			a.hasStarted = err == nil
 			return err
 		},

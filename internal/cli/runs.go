@@ -14,8 +14,9 @@ func (a *application) newPublishCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "publish DIR BUCKET/PREFIX",
 		Short: "Upload a directory, then commit PREFIX/" + client.ManifestName,
-		Long:  "Upload a directory in parallel and commit its manifest last, only if absent.\nRunning it again after a failure resumes.",
-		Args:  cobra.ExactArgs(2),
+		Long: "Upload a directory in parallel and commit its manifest last, only if absent.\n" +
+			"It fails if DIR has no files, or changes meanwhile. Running it again resumes, and restores deleted objects.",
+		Args: cobra.ExactArgs(2),
 		RunE: a.runOnObject(1, func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
 			return a.transferRun("publish", func(report func(client.Progress)) (client.RunInfo, error) {
 				options.Progress = report
@@ -31,9 +32,10 @@ func (a *application) newDownloadCommand() *cobra.Command {
 	var options client.DownloadOptions
 	command := &cobra.Command{
 		Use:   "download BUCKET/PREFIX DIR",
-		Short: "Download exactly the versions that a run's manifest names",
-		Long:  "Download a published run. DIR must be absent or empty, and appears complete or not at all.",
-		Args:  cobra.ExactArgs(2),
+		Short: "Download exactly the content that a run's manifest describes",
+		Long: "Download a published run. DIR must be absent or empty.\n" +
+			"It receives no file until all of them are complete.",
+		Args: cobra.ExactArgs(2),
 		RunE: a.runOnObject(0, func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
 			return a.transferRun("download", func(report func(client.Progress)) (client.RunInfo, error) {
 				options.Progress = report

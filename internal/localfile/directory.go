@@ -53,7 +53,7 @@ func listTemporaryDirectories(directory string, ownsMarker bool) ([]string, erro
 }
 
 // WriteDirectory has write fill a temporary directory, and then makes that the durable content of
-// path, which must be absent or empty. After an error, path holds none of the content.
+// path, which must be absent or empty. After an error it holds no content, unless a final sync failed.
 //
 // An absent directory appears by one rename. An existing one is filled and never replaced, since its
 // permissions, ACL, encryption policy and mounts, and the processes that work in it, refer to its inode.
@@ -111,8 +111,7 @@ func createParents(path string) error {
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	grandparent, _ := splitPath(parent)
-	return syncDirectory(grandparent)
+	return SyncParent(parent)
 }
 
 // fillDirectory moves the entries of temporary into directory. The marker is durable

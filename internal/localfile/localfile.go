@@ -76,7 +76,7 @@ func openFile(ctx context.Context, path string, flag int) (*os.File, error) {
 
 // splitPath returns the parent of path and its last element, and ignores trailing separators.
 func splitPath(path string) (parent, name string) {
-	parent, name = filepath.Split(strings.TrimRight(path, "/"+string(filepath.Separator)))
+	parent, name = filepath.Split(strings.TrimRight(filepath.FromSlash(path), string(filepath.Separator)))
 	if parent == "" {
 		return ".", name
 	}
@@ -111,11 +111,20 @@ func resolveLinks(path string) (string, error) {
 	return "", &fs.PathError{Op: "resolve", Path: path, Err: syscall.ELOOP}
 }
 
+// syncFile is a variable so that tests can record syncs and make them fail.
+var syncFile = (*os.File).Sync
+
 func syncAndClose(file *os.File, openErr error) error {
 	if openErr != nil {
 		return openErr
 	}
-	return errors.Join(file.Sync(), file.Close())
+	return errors.Join(syncFile(file), file.Close())
+}
+
+// SyncParent makes the name of the file or directory at path durable.
+func SyncParent(path string) error {
+	parent, _ := splitPath(path)
+	return syncDirectory(parent)
 }
 
 // syncDirectory makes the entries of a directory durable. It succeeds where no process of this user can do

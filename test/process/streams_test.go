@@ -80,7 +80,8 @@ func TestStreams(t *testing.T) {
 
 	t.Run("exec commits the output of a successful command", func(t *testing.T) {
 		const size = 17 << 20
-		output := cluster.Run(newRandomReader(1, size), "put", "--exec", "runs/output", "--", "sh", "-c", "cat; echo log >&2")
+		input := newRandomReader(1, size)
+		output := cluster.Run(input, "put", "--exec", "runs/output", "--", "sh", "-c", "cat; echo log >&2")
 		require.Zero(t, output.ExitCode, output.Stderr)
 		assert.Equal(t, "log\n", output.Stderr)
 		expected, err := io.ReadAll(newRandomReader(1, size))

@@ -1,0 +1,99 @@
+package localfile
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var temporaryNamePattern = regexp.MustCompile(`\.cpstore-[\w-]+`)
+
+// listVisibleNames returns the entries of directory that are not temporary, separated by spaces.
+func listVisibleNames(directory string) string {
+	names, _ := fs.Glob(os.DirFS(directory), "*")
+	return strings.Join(slices.DeleteFunc(names, temporaryNamePattern.MatchString), " ")
+}
+
+// recordSyncs calls write, and fails the sync at failureIndex. For each sync, it
+// returns the synced path and the visible entries that root had at that time.
+func recordSyncs(root string, failureIndex int, write func(root string) error) ([]string, error) {
+	var mutex sync.Mutex
+	var events []string
+	original := syncFile
+	defer func() { syncFile = original }()
+	syncFile = func(file *os.File) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		path, err := filepath.Rel(root, file.Name())
+		events = append(events, temporaryNamePattern.ReplaceAllString(path, "temporary")+": "+listVisibleNames(root))
+		if len(events) == failureIndex+1 {
+			return syscall.EIO
+		}
+		return err
+	}
+	err := write(root)
+	return events, err
+}
+
+func writeTree(tree *Tree) error {
+	file, err := tree.CreateFile("lane/reads")
+	return errors.Join(err, file.Close())
+}
+
+func TestContentIsSyncedBeforeItsNameAndTheNameAfter(t *testing.T) {
+	treeSyncs := []string{"temporary: ", "temporary/lane: ", "temporary/lane/reads: "}
+	for name, test := range map[string]struct {
+		write func(root string) error
+		// contentSyncs may happen in any order, and precede nameSyncs.
+		contentSyncs, nameSyncs []string
+	}{
+		"file": {
+			write: func(root string) error {
+				return WriteFile(t.Context(), root+"/file", func(*os.File, bool) error { return nil })
+			},
+			contentSyncs: []string{"temporary: "},
+			nameSyncs:    []string{".: file"},
+		},
+		"absent directory": {
+			write:        func(root string) error { return WriteDirectory(root+"/run", writeTree) },
+			contentSyncs: treeSyncs,
+			nameSyncs:    []string{".: run"},
+		},
+		"existing directory": {
+			write:        func(root string) error { return WriteDirectory(root, writeTree) },
+			contentSyncs: treeSyncs,
+			nameSyncs:    []string{".: " + markerName, ".: " + markerName + " lane", ".: lane"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			root, err := filepath.EvalSymlinks(t.TempDir())
+			require.NoError(t, err)
+			events, err := recordSyncs(root, -1, test.write)
+			require.NoError(t, err)
+			require.Len(t, events, len(test.contentSyncs)+len(test.nameSyncs))
+			require.ElementsMatch(t, test.contentSyncs, events[:len(test.contentSyncs)])
+			require.Equal(t, test.nameSyncs, events[len(test.contentSyncs):])
+
+			for failureIndex := range events {
+				root := t.TempDir()
+				_, err := recordSyncs(root, failureIndex, test.write)
+				require.ErrorIs(t, err, syscall.EIO)
+				temporaryPaths, err := filepath.Glob(root + "/.*")
+				require.NoError(t, err)
+				require.Empty(t, temporaryPaths)
+				if failureIndex < len(test.contentSyncs) {
+					require.Empty(t, listVisibleNames(root))
+				}
+			}
+		})
+	}
+}
