@@ -36,6 +36,7 @@ func TestValidateStripe(t *testing.T) {
 	require.ErrorContains(t, ValidateStripe(view, []uint32{3, 11}), `machine "shared"`)
 	require.ErrorContains(t, ValidateStripe(view, []uint32{1, 5, 9}), `rack "rack0"`)
 	require.Equal(t, protocol.Code_STALE_MAP, protocol.GetCode(ValidateStripe(view, []uint32{1, 13})))
+	require.Equal(t, protocol.Code_STALE_MAP, protocol.GetCode(ValidateStripe(view, []uint32{1, 1, 13})))
 }
 
 func TestPickSucceedsExactlyWhenAPlacementExists(t *testing.T) {

@@ -9,7 +9,8 @@ import (
 )
 
 // ValidateStripe checks that the disks are on distinct machines, with at most
-// max_fragments_per_rack in a rack. An unknown disk is STALE_MAP.
+// max_fragments_per_rack in a rack. An unknown disk is STALE_MAP, whatever else is wrong:
+// other violations reach the log, and would queue a delete that no disk acknowledges.
 func ValidateStripe(view *clustermap.View, diskIDs []uint32) error {
 	rackLimit := int(view.Settings().MaxFragmentsPerRack)
 	nodes := make([]*protocol.Node, 0, protocol.MaxStripeFragments)
@@ -18,8 +19,12 @@ func ValidateStripe(view *clustermap.View, diskIDs []uint32) error {
 		if node == nil {
 			return protocol.Errorf(protocol.Code_STALE_MAP, "disk %d is not in the cluster map at epoch %d", diskID, view.Epoch())
 		}
+		nodes = append(nodes, node)
+	}
+	for fragmentIndex, node := range nodes {
+		diskID := diskIDs[fragmentIndex]
 		rackCount := 1
-		for index, other := range nodes {
+		for index, other := range nodes[:fragmentIndex] {
 			if getMachine(other) == getMachine(node) {
 				return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "disks %d and %d of one stripe are both on machine %q", diskIDs[index], diskID, getMachine(node))
 			}
@@ -30,7 +35,6 @@ func ValidateStripe(view *clustermap.View, diskIDs []uint32) error {
 		if rackLimit > 0 && rackCount > rackLimit {
 			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "stripe has %d fragments in rack %q, the limit is %d", rackCount, node.Rack, rackLimit)
 		}
-		nodes = append(nodes, node)
 	}
 	return nil
 }

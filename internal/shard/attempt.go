@@ -74,8 +74,8 @@ func (t *transaction) fenceAttempt(attemptID []byte, diskIDs []uint32) *protocol
 	return t.checkIssueTime("attempt", attemptID, decodeUnixMilli(attemptID))
 }
 
-// abortAttempt makes a pending attempt dead. It queues no deletes: the storage
-// servers keep asking about a fragment until its verdict is no longer pending.
+// abortAttempt makes a pending attempt dead. It queues no deletes, since an ID names no
+// disks: the storage servers keep asking about a fragment until its verdict is final.
 func (t *transaction) abortAttempt(attemptID []byte) {
 	if t.isAttemptPending(attemptID) {
 		t.recordDeadAttempt(attemptID)
@@ -95,15 +95,19 @@ func (t *transaction) dropAttempt(attemptID []byte) {
 	t.recordDeadAttempt(attemptID)
 }
 
+func (t *transaction) queueStripeDeletion(stripe *protocol.Stripe) {
+	for fragmentIndex, diskID := range stripe.DiskIds {
+		fragmentID := stripe.FragmentID(fragmentIndex)
+		t.queueDelete(diskID, fragmentID[:])
+	}
+}
+
 // queueAttemptDeletion queues the deletion of every copy of a stripe. attempt may be nil.
 func (t *transaction) queueAttemptDeletion(attempt *row.Attempt) {
 	if attempt == nil {
 		return
 	}
-	for fragmentIndex, diskID := range attempt.Stripe.DiskIds {
-		fragmentID := attempt.Stripe.FragmentID(fragmentIndex)
-		t.queueDelete(diskID, fragmentID[:])
-	}
+	t.queueStripeDeletion(attempt.Stripe)
 	for _, retired := range attempt.RetiredCopies {
 		t.queueDelete(retired.DiskId, retired.FragmentId)
 	}

@@ -105,13 +105,25 @@ func (t *transaction) collectGarbage() {
 
 // queueRelease schedules the deletion of one part or, if partID is nil, a whole content. Ticks do the work per stripe.
 func (t *transaction) queueRelease(contentID uint64, partID []byte) {
-	t.setBytes(t.makeKey(tableReleases).addUint64(t.index).addUint64(contentID).addBytes(partID), nil)
+	t.setBytes(t.makeReleaseKey(contentID).addBytes(partID), nil)
+}
+
+func (t *transaction) makeReleaseKey(contentID uint64) rowKey {
+	return t.makeKey(tableReleases).addUint64(t.index).addUint64(contentID)
 }
 
 // processReleases must be a tick's last producer or consumer of releases, so that the cursor passes none.
 func (t *transaction) processReleases() {
-	t.processQueue(queueReleases, rowKey{}.addUint64(t.index+1), func(position, _ []byte, budget *int) bool {
+	t.processQueue(queueReleases, rowKey{}.addUint64(t.index+1), func(position, value []byte, budget *int) bool {
 		contentID, partID := binary.BigEndian.Uint64(position[8:]), position[16:]
+		if contentID == refusedContentID {
+			stripe := &protocol.Stripe{}
+			isDecoded := t.decodeRow(position, value, stripe)
+			if isDecoded {
+				t.queueStripeDeletion(stripe)
+			}
+			return true
+		}
 		rows := t.makeContentKey(contentID, sectionStripes).addBytes(partID)
 		for key, attemptID := range t.scanRange(slices.Concat(rows, t.state.ReleasePosition), rows.computeEnd()) {
 			if *budget <= 0 {

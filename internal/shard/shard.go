@@ -169,6 +169,7 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 		t.command.LeaderUnixMs = min(max(t.command.LeaderUnixMs, 0), maxUnixMs)
 		t.applyBucketStamp()
 		t.result.Error = t.dispatchCommand()
+		t.releaseRefusedFragments()
 		t.flushDeletes()
 	}
 	if t.err != nil {

@@ -125,6 +125,8 @@ func TestFencedDiskAcceptsNoNewFragment(t *testing.T) {
 	r.requireSuccess(newCommand("", &protocol.FenceDisks{DrainingDiskIds: []uint32{1, 4}}))
 	r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, r.newPut("key"))
 	r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, r.newReplace(stripe, 4))
+	r.applyTick(0)
+	require.Len(t, r.drainDeletes(), 4, "the fragments of the two refused attempts")
 	r.requireSuccess(r.newReplace(stripe, 5))
 	records, _, err := r.shard.ScanStripes(r.db, nil, 10)
 	require.NoError(t, err)

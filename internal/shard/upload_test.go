@@ -120,8 +120,12 @@ func TestReplacedAndUnusedPartsAreCollectedWithoutLease(t *testing.T) {
 	_, unfinishedStripes := r.attachPart(uploadID, 3, 1)
 
 	r.requireSuccess(newFinishPart("key", uploadID, replaced))
-	r.requireRefusal(protocol.Code_INVALID_PART, r.newAttach("key", uploadID, replaced.PartId, 0))
-	r.requireRefusal(protocol.Code_INVALID_PART, r.newAttach("key", uploadID, used.PartId, 0))
+	deadStripes := slices.Concat(replacedStripes, unusedStripes, unfinishedStripes)
+	for _, partID := range [][]byte{replaced.PartId, used.PartId} {
+		attach := r.newAttach("key", uploadID, partID, 0)
+		r.requireRefusal(protocol.Code_INVALID_PART, attach)
+		deadStripes = append(deadStripes, attach.GetAttachAttempt().Stripe)
+	}
 	r.requireRefusal(protocol.Code_INVALID_PART, r.newCompletion("key", uploadID, replaced))
 	completion := r.newCompletion("key", uploadID, used)
 	r.requireOutcome(kindCommitted, completion)
@@ -131,7 +135,7 @@ func TestReplacedAndUnusedPartsAreCollectedWithoutLease(t *testing.T) {
 	r.requireRefusal(protocol.Code_UPLOAD_NOT_FOUND, newCreateUpload("key", uploadID, true))
 	r.requireRefusal(protocol.Code_UPLOAD_NOT_FOUND, r.newCompletion("key", uploadID, used))
 	r.applyTick(0)
-	require.ElementsMatch(t, listCopies(slices.Concat(replacedStripes, unusedStripes, unfinishedStripes)...), r.drainDeletes())
+	require.ElementsMatch(t, listCopies(deadStripes...), r.drainDeletes())
 	r.advanceTime(pastRetentionMs)
 	r.requireVerdict(verdictKeep, usedStripes...)
 }
