@@ -19,9 +19,14 @@ const (
 
 const segmentRowSize = 20
 
+// indexVersion 0 had no unconfirmed table.
+const indexVersion = 1
+
 // checkpointState is the index row that says what the other rows cover.
 type checkpointState struct {
+	Version int
 	StoreID uint64
+	Uptime  Uptime
 	// Position follows the last commit in the index.
 	Position Position
 	// LogNumber is the last delete log in the index.
@@ -33,9 +38,10 @@ type checkpointState struct {
 
 // checkpoint is a consistent copy of the index's changes.
 type checkpoint struct {
-	state    checkpointState
-	entries  entryMap
-	segments map[uint32]segmentUsage
+	state       checkpointState
+	entries     entryMap
+	unconfirmed uptimeMap
+	segments    map[uint32]segmentUsage
 }
 
 func (x *index) loadCheckpoint(storeID uint64) error {
@@ -48,6 +54,10 @@ func (x *index) loadCheckpoint(storeID uint64) error {
 	})
 	if err != nil {
 		return err
+	}
+	if x.state.Version > indexVersion {
+		return fmt.Errorf("the index has version %d, and this program supports versions up to %d",
+			x.state.Version, indexVersion)
 	}
 	if x.state.StoreID != storeID {
 		return fmt.Errorf("%w: it belongs to store %016x", ErrIndexCorrupt, x.state.StoreID)
@@ -65,7 +75,7 @@ func (x *index) loadCheckpoint(storeID uint64) error {
 }
 
 func (x *index) isCheckpointUrgentLocked() bool {
-	return len(x.recent) >= checkpointEntryCount || x.recentBytes >= checkpointBytes
+	return max(len(x.recent), len(x.recentUnconfirmed)) >= checkpointEntryCount || x.recentBytes >= checkpointBytes
 }
 
 // getBacklog reports whether there is anything to checkpoint, whether that is urgent,
@@ -80,7 +90,10 @@ func (x *index) getBacklog() (hasChanges, isUrgent, isFull bool) {
 func (x *index) beginCheckpoint() checkpoint {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	frozen := checkpoint{state: x.state, entries: x.recent, segments: map[uint32]segmentUsage{}}
+	x.state.Uptime = x.getUptime()
+	frozen := checkpoint{
+		state: x.state, entries: x.recent, unconfirmed: x.recentUnconfirmed, segments: map[uint32]segmentUsage{},
+	}
 	for segmentID := range x.changedSegments {
 		frozen.segments[segmentID] = x.segments[segmentID]
 		if x.segments[segmentID].fragmentCount == 0 {
@@ -89,19 +102,48 @@ func (x *index) beginCheckpoint() checkpoint {
 	}
 	clear(x.changedSegments)
 	x.frozen, x.recent, x.recentBytes, x.hasChanges = x.recent, entryMap{}, 0, false
+	x.frozenUnconfirmed = x.recentUnconfirmed
+	x.recentUnconfirmed = uptimeMap{}
 	return frozen
 }
 
 // writeCheckpoint makes a checkpoint durable.
 func (x *index) writeCheckpoint(frozen checkpoint) error {
-	if err := x.database.commit(frozen.fillBatch); err != nil {
+	var err error
+	frozen.unconfirmed, err = x.omitRedundantDeletions(frozen.unconfirmed)
+	if err != nil {
+		return err
+	}
+	err = x.database.commit(frozen.fillBatch)
+	if err != nil {
 		return err
 	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.frozen = nil
+	x.frozenUnconfirmed = nil
 	x.checkpointCount++
 	return nil
+}
+
+// omitRedundantDeletions returns changes to the unconfirmed table without the deletions of rows that the database
+// lacks. That is most of them, and every scan of the table would have to skip their tombstones.
+func (x *index) omitRedundantDeletions(changes uptimeMap) (uptimeMap, error) {
+	needed := uptimeMap{}
+	for id, since := range changes {
+		isNeeded := since.isPresent()
+		if !isNeeded {
+			var err error
+			_, isNeeded, err = readRow(x.database, unconfirmedKeyPrefix, id, parseUptime)
+			if err != nil {
+				return nil, err
+			}
+		}
+		if isNeeded {
+			needed[id] = since
+		}
+	}
+	return needed, nil
 }
 
 func (c checkpoint) fillBatch(batch *pebble.Batch) error {
@@ -115,9 +157,14 @@ func (c checkpoint) fillBatch(batch *pebble.Batch) error {
 	}
 	putRow([]byte{stateKeyPrefix}, true)
 	for id, changed := range c.entries {
-		key := encodeFragmentKey(id)
+		key := encodeKey(fragmentKeyPrefix, id)
 		value = appendEntry(value[:0], changed)
 		putRow(key[:], changed.isPresent())
+	}
+	for id, since := range c.unconfirmed {
+		key := encodeKey(unconfirmedKeyPrefix, id)
+		value = byteOrder.AppendUint64(value[:0], uint64(since))
+		putRow(key[:], since.isPresent())
 	}
 	for segmentID, usage := range c.segments {
 		value = byteOrder.AppendUint64(byteOrder.AppendUint64(value[:0], usage.fragmentCount), usage.storedBytes)

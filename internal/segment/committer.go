@@ -125,7 +125,9 @@ func (c *committer) appendFragments() error {
 	}
 	c.changes = c.changes[:0]
 	for i, written := range c.records {
-		c.changes = append(c.changes, change{id: written.id, previous: c.appended[i].moved, next: written.entry})
+		moved := c.appended[i].moved
+		added := change{id: written.id, previous: moved, next: written.entry, isNew: !moved.isPresent()}
+		c.changes = append(c.changes, added)
 	}
 	c.position = end
 	s.index.apply(c.changes, end)

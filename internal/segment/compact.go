@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -85,14 +84,14 @@ func (m *maintainer) compactSegment() error {
 // maintainer waits for the moves, so no delete can race them. A fragment that is
 // corrupt, or that the committer refuses, stays where it is.
 func (m *maintainer) moveFragments(segmentID uint32) {
-	fragments, _, _, err := m.store.ListWritten(newPosition(segmentID, 0), newPosition(segmentID+1, 0), math.MaxInt)
+	ids, err := m.store.listSegmentFragments(segmentID)
 	if err != nil {
 		m.store.options.Logger.Warn("cannot compact a segment", "segment", segmentID, "error", err)
 	}
 	moved := make(chan location, moveWindow)
-	for window := range slices.Chunk(fragments, moveWindow) {
-		for _, fragment := range window {
-			m.moveFragment(fragment.ID, moved)
+	for window := range slices.Chunk(ids, moveWindow) {
+		for _, id := range window {
+			m.moveFragment(id, moved)
 		}
 		for range window {
 			if previous := <-moved; previous.isValid() {

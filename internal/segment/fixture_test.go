@@ -66,6 +66,23 @@ func listIDs(fragments ...Fragment) []protocol.FragmentID {
 	return ids
 }
 
+// listUnconfirmedIDs scans in small pages, and checks that no age is negative.
+func listUnconfirmedIDs(t require.TestingT, store *Store) (ids []protocol.FragmentID) {
+	var cursor []byte
+	for {
+		fragments, next, err := store.ScanUnconfirmed(cursor, 3)
+		require.NoError(t, err)
+		for _, fragment := range fragments {
+			require.LessOrEqual(t, fragment.Since, store.GetUptime())
+			ids = append(ids, fragment.ID)
+		}
+		if len(next) == 0 {
+			return ids
+		}
+		cursor = next
+	}
+}
+
 // writeAll queues the fragments together and returns their results.
 func writeAll(store *Store, fragments ...Fragment) []error {
 	results := make([]error, len(fragments))

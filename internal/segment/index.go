@@ -1,10 +1,8 @@
 package segment
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,9 +18,10 @@ const maxCachedEntries = 100_000
 
 // First bytes of the index's keys.
 const (
-	stateKeyPrefix    = 'c'
-	fragmentKeyPrefix = 'f'
-	segmentKeyPrefix  = 's'
+	stateKeyPrefix       = 'c'
+	fragmentKeyPrefix    = 'f'
+	segmentKeyPrefix     = 's'
+	unconfirmedKeyPrefix = 'u'
 )
 
 type entryMap = map[protocol.FragmentID]entry
@@ -44,11 +43,15 @@ type index struct {
 	changed chan struct{}
 	// removalCount grows before the space of any copy can be punched.
 	removalCount atomic.Uint64
+	openedAt     time.Time
+	uptimeAtOpen Uptime
 
 	mutex sync.RWMutex
 	// A lookup tries cache, recent, frozen and the database. recent holds the changes since
 	// the last checkpoint began, and frozen those that it is writing; deletes are zero entries.
 	cache, recent, frozen entryMap
+	// These are recent and frozen for the unconfirmed table.
+	recentUnconfirmed, frozenUnconfirmed uptimeMap
 	// checkpointCount grows when a checkpoint has been written, and frozen is dropped.
 	checkpointCount uint64
 	state           checkpointState
@@ -67,14 +70,42 @@ func openIndex(store *Store) (*index, error) {
 	x := &index{
 		database: database, changed: make(chan struct{}, 1), cache: entryMap{}, recent: entryMap{},
 		segments: map[uint32]segmentUsage{}, changedSegments: map[uint32]struct{}{},
+		recentUnconfirmed: uptimeMap{}, openedAt: time.Now(),
 	}
-	return x, x.loadCheckpoint(store.ID())
+	err = x.loadCheckpoint(store.ID())
+	if err != nil {
+		return x, err
+	}
+	x.uptimeAtOpen = max(x.state.Uptime, 1)
+	return x, x.upgradeVersion()
 }
 
-func encodeFragmentKey(id protocol.FragmentID) (key [1 + protocol.FragmentIDSize]byte) {
-	key[0] = fragmentKeyPrefix
+func encodeKey(keyPrefix byte, id protocol.FragmentID) (key [1 + protocol.FragmentIDSize]byte) {
+	key[0] = keyPrefix
 	copy(key[1:], id[:])
 	return key
+}
+
+// readRow returns a fragment's row in one table of the database.
+func readRow[Value any](
+	source *database, keyPrefix byte, id protocol.FragmentID, parse func([]byte) (Value, bool),
+) (value Value, exists bool, err error) {
+	err = source.use(func(db *pebble.DB) error {
+		key := encodeKey(keyPrefix, id)
+		encoded, closer, err := db.Get(key[:])
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		defer closer.Close()
+		value, exists = parse(encoded)
+		if !exists {
+			return newRowError(key[:])
+		}
+		return nil
+	})
+	return value, exists, err
 }
 
 func newRowError(key []byte) error {
@@ -109,20 +140,7 @@ func (x *index) load(id protocol.FragmentID, shouldCache bool) (entry, error) {
 	if isKnown {
 		return found, nil
 	}
-	err := x.database.use(func(db *pebble.DB) error {
-		key := encodeFragmentKey(id)
-		value, closer, err := db.Get(key[:])
-		if errors.Is(err, pebble.ErrNotFound) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		defer closer.Close()
-		if found, isKnown = parseEntry(value); !isKnown {
-			return newRowError(key[:])
-		}
-		return nil
-	})
+	found, isKnown, err := readRow(x.database, fragmentKeyPrefix, id, parseEntry)
 	if isKnown && shouldCache {
 		x.mutex.Lock()
 		defer x.mutex.Unlock()
@@ -149,6 +167,8 @@ func (x *index) cacheLocked(id protocol.FragmentID, value entry) {
 type change struct {
 	id             protocol.FragmentID
 	previous, next entry
+	// isNew makes the fragment unconfirmed.
+	isNew bool
 }
 
 // apply makes changes visible at once, and advances the position to at least end.
@@ -156,6 +176,7 @@ func (x *index) apply(changes []change, end Position) {
 	now := time.Now()
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	uptime := x.getUptime()
 	for _, c := range changes {
 		if c.previous.isPresent() {
 			x.countLocked(c.previous.location, -1, now)
@@ -168,6 +189,11 @@ func (x *index) apply(changes []change, end Position) {
 			x.cacheLocked(c.id, c.next)
 		}
 		x.recent[c.id] = c.next
+		if c.isNew {
+			x.recentUnconfirmed[c.id] = uptime
+		} else if !c.next.isPresent() {
+			x.recentUnconfirmed[c.id] = 0
+		}
 	}
 	x.state.Position = max(x.state.Position, end)
 	x.markChangedLocked()
@@ -203,59 +229,15 @@ func (x *index) getTotals() (fragmentCount, storedBytes uint64) {
 	return x.total.fragmentCount, x.total.storedBytes
 }
 
+func (x *index) getUsage(segmentID uint32) segmentUsage {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.segments[segmentID]
+}
+
 // isRemovable reports whether a segment is sealed and has no live fragment.
 func (x *index) isRemovable(segmentID uint32) bool {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	return segmentID < x.state.Position.getSegmentID() && x.segments[segmentID].fragmentCount == 0
-}
-
-// scan returns up to limit IDs from start on, in order, and the start of the next page,
-// which is nil after the last. Each fragment that exists throughout a pass is returned once.
-func (x *index) scan(start []byte, limit int) (ids []protocol.FragmentID, next []byte, err error) {
-	for isMerged := false; !isMerged; {
-		x.mutex.RLock()
-		checkpointCount := x.checkpointCount
-		x.mutex.RUnlock()
-		ids, next = nil, nil
-		err = x.database.scan(append([]byte{fragmentKeyPrefix}, start...), []byte{fragmentKeyPrefix + 1}, func(key, _ []byte) (bool, error) {
-			if len(key) != 1+protocol.FragmentIDSize {
-				return false, newRowError(key)
-			}
-			if len(ids) == limit {
-				next = slices.Clone(key[1:])
-				return false, nil
-			}
-			ids = append(ids, protocol.FragmentID(key[1:]))
-			return true, nil
-		})
-		if err != nil {
-			return nil, nil, err
-		}
-		ids, isMerged = x.mergeChanges(ids, start, next, checkpointCount)
-	}
-	slices.SortFunc(ids, func(a, b protocol.FragmentID) int { return bytes.Compare(a[:], b[:]) })
-	if ids = slices.Compact(ids); len(ids) > limit {
-		return slices.Clone(ids[:limit]), slices.Clone(ids[limit][:]), nil
-	}
-	return ids, next, nil
-}
-
-// mergeChanges applies the changes in [start, end) to IDs from the database; a nil end is unbounded.
-// It fails if a checkpoint has moved changes out of memory since checkpointCount.
-func (x *index) mergeChanges(ids []protocol.FragmentID, start, end []byte, checkpointCount uint64) ([]protocol.FragmentID, bool) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	for _, changes := range [...]entryMap{x.frozen, x.recent} {
-		ids = slices.DeleteFunc(ids, func(id protocol.FragmentID) bool {
-			value, hasChanged := changes[id]
-			return hasChanged && !value.isPresent()
-		})
-		for id, value := range changes {
-			if value.isPresent() && bytes.Compare(id[:], start) >= 0 && (end == nil || bytes.Compare(id[:], end) < 0) {
-				ids = append(ids, id)
-			}
-		}
-	}
-	return ids, checkpointCount == x.checkpointCount
 }

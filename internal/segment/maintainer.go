@@ -79,6 +79,11 @@ func (m *maintainer) run(committerDone <-chan struct{}) {
 		case <-m.checkpointTimer:
 			m.checkpointTimer = nil
 			m.startCheckpoint()
+		case <-s.checkpointRequests:
+			hasChanges, _, _ = s.index.getBacklog()
+			if hasChanges {
+				m.startCheckpoint()
+			}
 		case <-m.checkpointDone:
 			m.checkpointDone = nil
 		case <-m.compactionTimer:

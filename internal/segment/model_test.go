@@ -23,6 +23,9 @@ type storeModel struct {
 	memory *filesystem.Memory
 	store  *Store
 	sizes  map[int]int
+	// isConfirmed holds the fragments that were confirmed since their write. It is false if either state is valid,
+	// because a crash may undo a Confirm or an Unconfirm.
+	isConfirmed map[protocol.FragmentID]bool
 }
 
 var (
@@ -55,8 +58,42 @@ func (m *storeModel) delete(t *rapid.T) {
 	for _, number := range numbersGenerator.Draw(t, "numbers") {
 		ids = append(ids, newID(number))
 		delete(m.sizes, number)
+		delete(m.isConfirmed, newID(number))
 	}
 	require.NoError(t, m.store.Delete(ids))
+}
+
+func (m *storeModel) confirmFragments(t *rapid.T) {
+	for _, number := range numbersGenerator.Draw(t, "numbers") {
+		require.NoError(t, m.store.Confirm([]protocol.FragmentID{newID(number)}))
+		if m.sizes[number] != 0 {
+			m.isConfirmed[newID(number)] = true
+		}
+	}
+}
+
+func (m *storeModel) unconfirmFragments(t *rapid.T) {
+	for _, number := range numbersGenerator.Draw(t, "numbers") {
+		require.NoError(t, m.store.Unconfirm([]protocol.FragmentID{newID(number)}))
+		_, wasConfirmed := m.isConfirmed[newID(number)]
+		if wasConfirmed {
+			require.Contains(t, listUnconfirmedIDs(t, m.store), newID(number))
+			m.isConfirmed[newID(number)] = false
+		}
+	}
+}
+
+func (m *storeModel) checkUnconfirmed(t *rapid.T, presentIDs []protocol.FragmentID) {
+	unconfirmedIDs := listUnconfirmedIDs(t, m.store)
+	require.Subset(t, presentIDs, unconfirmedIDs)
+	for _, id := range presentIDs {
+		isConfirmed, wasConfirmed := m.isConfirmed[id]
+		if isConfirmed {
+			require.NotContains(t, unconfirmedIDs, id)
+		} else if !wasConfirmed {
+			require.Contains(t, unconfirmedIDs, id)
+		}
+	}
 }
 
 func (m *storeModel) wait(t *rapid.T) {
@@ -74,10 +111,13 @@ func (m *storeModel) restart(t *rapid.T) {
 		require.NoError(t, m.memory.RemoveAll(m.store.joinPath(indexDirectory)))
 	}
 	m.store = openTestStore(t, m.memory)
+	for id := range m.isConfirmed {
+		m.isConfirmed[id] = false
+	}
 }
 
 func (m *storeModel) check(t *rapid.T) {
-	var expectedIDs, scannedIDs, writtenIDs []protocol.FragmentID
+	var expectedIDs, scannedIDs []protocol.FragmentID
 	var expectedBytes uint64
 	for _, number := range slices.Sorted(maps.Keys(m.sizes)) {
 		requirePresence(t, m.store, true, newFragment(number, m.sizes[number]))
@@ -89,15 +129,7 @@ func (m *storeModel) check(t *rapid.T) {
 		scannedIDs, cursor = append(scannedIDs, ids...), next
 	}
 	require.Equal(t, expectedIDs, scannedIDs)
-	for position, end := Position(0), m.store.GetPosition(); position < end; {
-		fragments, next, _, err := m.store.ListWritten(position, end, 3)
-		require.NoError(t, err)
-		for _, fragment := range fragments {
-			writtenIDs = append(writtenIDs, fragment.ID)
-		}
-		position = next
-	}
-	require.ElementsMatch(t, expectedIDs, writtenIDs)
+	m.checkUnconfirmed(t, expectedIDs)
 	require.Equal(t, expectedBytes, m.store.GetStats().StoredBytes)
 }
 
@@ -105,9 +137,13 @@ func TestStoreMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			model := &storeModel{memory: filesystem.NewMemory(), sizes: map[int]int{}}
+			model.isConfirmed = map[protocol.FragmentID]bool{}
 			model.store = openTestStore(t, model.memory)
 			defer func() { _ = model.store.Close() }()
-			t.Repeat(map[string]func(*rapid.T){"write": model.write, "delete": model.delete, "wait": model.wait, "restart": model.restart, "": model.check})
+			t.Repeat(map[string]func(*rapid.T){
+				"write": model.write, "delete": model.delete, "wait": model.wait, "restart": model.restart,
+				"confirm": model.confirmFragments, "unconfirm": model.unconfirmFragments, "": model.check,
+			})
 		})
 	})
 }

@@ -131,7 +131,8 @@ func (m *maintainer) replayGroup(g group, mayBeTorn bool) error {
 		if previous.isPresent() {
 			m.addGarbage(previous.location, notLogged)
 		}
-		x.apply([]change{{id: r.id, previous: previous, next: r.entry}}, 0)
+		// A second copy may be a write that followed the delete of the first, so it is unconfirmed too.
+		x.apply([]change{{id: r.id, previous: previous, next: r.entry, isNew: true}}, 0)
 	}
 	return nil
 }

@@ -16,56 +16,39 @@ const searchPageCount = 16
 // ScanFragments returns up to limit IDs in order, from cursor on, and the cursor
 // of the next page. An empty cursor is the beginning, and the end. A page may be empty before the end.
 func (s *Store) ScanFragments(cursor []byte, limit int) (ids []protocol.FragmentID, next []byte, err error) {
-	return s.index.scan(cursor, limit)
-}
-
-// GetPosition returns the position that follows every acknowledged write.
-func (s *Store) GetPosition() Position { return s.index.getPosition() }
-
-// WrittenFragment is an element of ListWritten's result.
-type WrittenFragment struct {
-	ID protocol.FragmentID
-	// ListWritten returns the fragment again when it starts at Position.
-	Position Position
-}
-
-// ListWritten returns the fragments that were written in [start, end) and still
-// exist. It stops at next once it has about limit of them. end must come from GetPosition.
-// It omits the fragments whose headers cannot be read, which ScanFragments still returns.
-// hasGap reports pages that no header describes. They may also be holes, or follow a restart.
-func (s *Store) ListWritten(start, end Position, limit int) (fragments []WrittenFragment, next Position, hasGap bool, err error) {
-	for segmentID := start.getSegmentID(); start < end; segmentID++ {
-		endPage := min(end, newPosition(segmentID, math.MaxUint32)).getPage()
-		next = min(end, newPosition(segmentID+1, 0))
-		if !s.index.isRemovable(segmentID) {
-			expectedPage, minEndPage := start.getPage(), min(endPage, countPages(s.options.SegmentBytes))
-			err = s.scanGroups(start, endPage, func(g group) (bool, error) {
-				hasGap = hasGap || g.getHeaderPage() != expectedPage
-				if expectedPage = g.getEndPage(); len(fragments) >= limit {
-					next, minEndPage = newPosition(segmentID, g.getHeaderPage()), 0
-					return false, nil
-				}
-				live, err := s.findLiveRecords(g, len(g.records))
-				for _, r := range live {
-					fragments = append(fragments, WrittenFragment{r.id, newPosition(segmentID, r.headerPage)})
-				}
-				return true, err
-			})
-			hasGap = hasGap || expectedPage < minEndPage
-		}
-		if err != nil && (s.Err() != nil || isOutOfDescriptors(err)) {
-			return nil, 0, false, err
-		}
-		// A bad sector must not hide every later segment.
-		if ignoreNotExist(err) != nil {
-			s.options.Logger.Warn("skipping the rest of an unreadable segment", "segment", segmentID, "error", err)
-		}
-		err = nil
-		if start = next; len(fragments) >= limit {
-			break
-		}
+	rows, next, err := s.index.scanEntries(cursor, limit)
+	for _, scanned := range rows {
+		ids = append(ids, scanned.id)
 	}
-	return fragments, start, hasGap, nil
+	return ids, next, err
+}
+
+// listSegmentFragments returns the live fragments of a sealed segment. It runs on the maintainer.
+// If a header is damaged or unreadable, it has to scan the whole index.
+func (s *Store) listSegmentFragments(segmentID uint32) ([]protocol.FragmentID, error) {
+	expectedCount := s.index.getUsage(segmentID).fragmentCount
+	if expectedCount == 0 {
+		return nil, nil
+	}
+	var ids []protocol.FragmentID
+	err := s.scanGroups(newPosition(segmentID, 0), math.MaxUint32, func(g group) (bool, error) {
+		live, err := s.findLiveRecords(g, len(g.records))
+		for _, r := range live {
+			ids = append(ids, r.id)
+		}
+		return uint64(len(ids)) < expectedCount, err
+	})
+	if uint64(len(ids)) == expectedCount || isOutOfDescriptors(err) {
+		return ids, err
+	}
+	ids = nil
+	err = visitRows(s.index.scanEntries, func(scanned indexRow[entry]) error {
+		if scanned.value.segmentID == segmentID {
+			ids = append(ids, scanned.id)
+		}
+		return nil
+	})
+	return ids, err
 }
 
 // findLiveRecords returns up to limit of the group's records that the index refers to.

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -51,6 +52,8 @@ type Store struct {
 	files    *fileCache
 	queue    writeQueue
 	tasks    chan task
+	// checkpointRequests wakes the maintainer.
+	checkpointRequests chan struct{}
 
 	// ctx ends when the store fails or has closed, and isClosing when Close begins.
 	ctx       context.Context
@@ -90,6 +93,7 @@ func Open(options Options) (*Store, error) {
 
 func openStore(options Options) (*Store, error) {
 	s := &Store{options: options, tasks: make(chan task), isClosing: make(chan struct{})}
+	s.checkpointRequests = make(chan struct{}, 1)
 	s.queue.wake = make(chan struct{}, 1)
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.files = newFileCache(s)
@@ -201,8 +205,10 @@ func (s *Store) GetStats() Stats {
 
 // Progress is the resumable state of the background passes over a store.
 type Progress struct {
-	// Every fragment below ConfirmedPosition has received a final verdict.
+	// Every fragment below ConfirmedPosition has received a final verdict. Only index version 0 advanced it.
 	ConfirmedPosition Position
+	// PassCursor is the ScanFragments cursor of the collector's full pass, or empty.
+	PassCursor []byte
 	// ScrubCursor is the ScanFragments cursor of the scrub in progress, or empty.
 	ScrubCursor []byte
 	// ScrubStartUnixMs is the wall time at which the latest scrub began.
@@ -223,3 +229,6 @@ func (s *Store) UpdateProgress(update func(*Progress)) {
 	update(&s.index.state.Progress)
 	s.index.markChangedLocked()
 }
+
+// StartCheckpoint starts the scheduled checkpoint now, unless one is being written.
+func (s *Store) StartCheckpoint() { async.Notify(s.checkpointRequests) }

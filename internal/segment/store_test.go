@@ -205,9 +205,7 @@ func TestUnreadableSegmentAffectsOnlyItsFragments(t *testing.T) {
 		})
 		_, _, err := store.Read(fragments[0].ID, allBlocks)
 		testutil.RequireCode(t, protocol.Code_CORRUPT, err)
-		written, _, _, err := store.ListWritten(0, store.GetPosition(), 10)
-		require.NoError(t, err)
-		require.Equal(t, []WrittenFragment{{fragments[1].ID, newPosition(2, 0)}}, written)
+		require.Equal(t, listIDs(fragments...), listUnconfirmedIDs(t, store))
 		requirePresence(t, store, true, fragments[1])
 	})
 }

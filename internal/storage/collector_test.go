@@ -133,20 +133,103 @@ func TestRestartFindsUnconfirmedAndLeakedFragments(t *testing.T) {
 	})
 }
 
-func TestCollectorRevisitsFragmentsBeyondItsLimit(t *testing.T) {
+func (n *testNode) writeMany(shardID uint32, fragmentCount int) []testFragment {
+	fragments := make([]testFragment, fragmentCount)
+	for i := range fragments {
+		fragments[i] = n.write(1, shardID, 1)
+	}
+	return fragments
+}
+
+func TestCollectorCountsAndDeletesWholeBacklogOfOneShard(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
-		const shardCount, shardLimit = 4096, maxTrackedCount / 4096
-		c.inspect(func() { c.clusterMap.Settings.ShardCount = shardCount })
+		c.inspect(func() { c.clusterMap.Settings.ShardCount = 4096 })
 		n := c.startNode("storage", 1)
 		time.Sleep(verdictDelay)
-		var fragments []testFragment
-		for range 3 * shardLimit {
-			fragments = append(fragments, n.write(1, 0, 1))
-		}
-		time.Sleep(verdictDelay)
-		require.EqualValues(t, shardLimit, n.getMetric("unconfirmed_fragments"))
+		fragments := n.writeMany(0, unconfirmedPageSize+100)
+		time.Sleep(maxRoundInterval)
+		require.EqualValues(t, len(fragments), n.getMetric("unconfirmed_fragments"))
 		c.setVerdict(protocol.Verdict_VERDICT_DEAD, fragments...)
-		time.Sleep(3 * verdictDelay)
+		time.Sleep(maxRoundInterval)
 		require.Zero(t, n.getMetric("fragments"))
+		require.Zero(t, n.getMetric("unconfirmed_fragments"))
+	})
+}
+
+func TestStageTimeoutAccumulatesAcrossCrashes(t *testing.T) {
+	for _, runDuration := range []time.Duration{19 * time.Second, 149 * time.Second, 4 * time.Minute} {
+		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			n := c.startNode("storage", 1)
+			n.write(1, 0, 100)
+			writeTime := time.Now()
+			startTime := writeTime
+			for n.getMetric("fragments") > 0 {
+				require.Less(t, time.Since(writeTime), 12*time.Minute, "with a crash every %s", runDuration)
+				time.Sleep(time.Second)
+				if time.Since(startTime) >= runDuration {
+					n.crash()
+					startTime = time.Now()
+					require.NoError(t, n.start())
+				}
+			}
+			require.GreaterOrEqual(t, time.Since(writeTime), stageTimeout)
+		})
+	}
+}
+
+// To a server that starts, a wall clock that is a day ahead is the same as a day of downtime.
+func TestWallClockDoesNotShortenStageTimeout(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		n := c.startNode("storage", 1)
+		fragment := n.write(1, 0, 100)
+		time.Sleep(time.Minute)
+		n.crash()
+		time.Sleep(24 * time.Hour)
+		require.NoError(t, n.start())
+		require.InDelta(t, 60, n.getMetric("oldest_unconfirmed_fragment_age_seconds"), maxRoundInterval.Seconds())
+		time.Sleep(stageTimeout - time.Minute - maxRoundInterval)
+		n.requirePresent(fragment)
+	})
+}
+
+func TestFullPassResumesAfterCrashes(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		n := c.startNode("storage", 1)
+		time.Sleep(verdictDelay)
+		first := n.write(1, 0, 1)
+		time.Sleep(time.Millisecond)
+		c.setVerdict(protocol.Verdict_VERDICT_KEEP, n.writeMany(0, 2*firstPassPageSize)...)
+		time.Sleep(time.Millisecond)
+		last := n.write(1, 0, 1)
+		c.setVerdict(protocol.Verdict_VERDICT_KEEP, first, last)
+		time.Sleep(2 * time.Minute)
+		c.setVerdict(protocol.Verdict_VERDICT_DEAD, last)
+		for range 3 {
+			n.crash()
+			require.NoError(t, n.start())
+			time.Sleep(maxRoundInterval)
+		}
+		n.requireAbsent(last)
+
+		// The disk may have been rolled back at the last start, so the pass also returns to what it had covered.
+		c.setVerdict(protocol.Verdict_VERDICT_DEAD, first)
+		time.Sleep(maxRoundInterval)
+		n.requireAbsent(first)
+	})
+}
+
+func TestFullPassAbortsConfirmedFragmentThatIsPendingAgain(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		n := c.startNode("storage", 1)
+		fragment := n.write(1, 0, 1)
+		c.setVerdict(protocol.Verdict_VERDICT_KEEP, fragment)
+		time.Sleep(2 * stageTimeout)
+		n.crash()
+		c.setVerdict(protocol.Verdict_VERDICT_PENDING, fragment)
+		require.NoError(t, n.start())
+		time.Sleep(stageTimeout)
+		n.requirePresent(fragment)
+		time.Sleep(verdictDelay)
+		n.requireAbsent(fragment)
 	})
 }

@@ -27,9 +27,9 @@ func (d *disk) registerMetrics() {
 	addGauge("free_bytes", "Space that is left for fragments.", func() float64 { return float64(d.getStats().FreeBytes) })
 	addGauge("stored_bytes", "Data of the stored fragments.", func() float64 { return float64(d.getStats().StoredBytes) })
 	addGauge("fragments", "Stored fragments.", func() float64 { return float64(d.getStats().FragmentCount) })
-	addGauge("unconfirmed_fragments", "Fragments that the collector has asked about without a final verdict.",
+	addGauge("unconfirmed_fragments", "Stored fragments that are not known to be committed.",
 		func() float64 { return float64(d.backlog.Load().fragmentCount) })
-	addGauge("oldest_unconfirmed_fragment_age_seconds", "Time for which the oldest unconfirmed fragment has been known to this process.",
+	addGauge("oldest_unconfirmed_fragment_age_seconds", "Age of the oldest unconfirmed fragment, downtime excluded.",
 		func() float64 { return d.backlog.Load().getOldestAge().Seconds() })
 	addCounter("commits_total", "Group commits, each with one sync.", func() uint64 { return d.getStats().CommitCount })
 	addCounter("written_bytes_total", "Bytes appended to segments, headers and padding included.", func() uint64 { return d.getStats().WrittenBytes })

@@ -1,0 +1,168 @@
+package segment
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// A fragment is unconfirmed from its write until Confirm or its delete. The index lists the unconfirmed
+// fragments in a table of their own, so listing them reads no segment and does not depend on the store's size.
+// Invariant: every unconfirmed fragment has an entry.
+
+const (
+	uptimeSize = 8
+	// confirmBatchSize bounds the time for which Confirm blocks reads.
+	confirmBatchSize = 256
+)
+
+// Uptime is the time in milliseconds for which a store has been open, summed over its runs. A crash sets it back to
+// the last checkpoint, and no write time is later than that, so an age that is measured in it never exceeds the
+// real age. It is positive; in the index, zero means that a fragment is confirmed or absent.
+type Uptime int64
+
+// Sub returns the duration from earlier to u.
+func (u Uptime) Sub(earlier Uptime) time.Duration { return time.Duration(u-earlier) * time.Millisecond }
+
+func (u Uptime) isPresent() bool { return u > 0 }
+
+func parseUptime(encoded []byte) (Uptime, bool) {
+	if len(encoded) != uptimeSize {
+		return 0, false
+	}
+	parsed := Uptime(byteOrder.Uint64(encoded))
+	return parsed, parsed.isPresent()
+}
+
+type uptimeMap = map[protocol.FragmentID]Uptime
+
+// GetUptime returns the present Uptime.
+func (s *Store) GetUptime() Uptime { return s.index.getUptime() }
+
+// RecordUptime schedules a checkpoint, which saves the Uptime, even if nothing else changes.
+func (s *Store) RecordUptime() { s.index.apply(nil, 0) }
+
+func (x *index) getUptime() Uptime {
+	return x.uptimeAtOpen + Uptime(time.Since(x.openedAt).Milliseconds())
+}
+
+// UnconfirmedFragment is an element of ScanUnconfirmed's result.
+type UnconfirmedFragment struct {
+	ID protocol.FragmentID
+	// Since is when the fragment was written, recovered or passed to Unconfirm.
+	Since Uptime
+}
+
+// ScanUnconfirmed is ScanFragments for the unconfirmed fragments. After a rebuild of the index, that is all of them.
+func (s *Store) ScanUnconfirmed(cursor []byte, limit int) (fragments []UnconfirmedFragment, next []byte, err error) {
+	rows, next, err := s.index.scanUnconfirmed(cursor, limit)
+	fragments = make([]UnconfirmedFragment, len(rows))
+	for i, scanned := range rows {
+		fragments[i] = UnconfirmedFragment{ID: scanned.id, Since: scanned.value}
+	}
+	return fragments, next, err
+}
+
+// Confirm removes fragments from the unconfirmed ones. A crash before the next checkpoint undoes it.
+func (s *Store) Confirm(ids []protocol.FragmentID) error {
+	for batch := range slices.Chunk(ids, confirmBatchSize) {
+		isConfirmed := s.index.confirmBatch(batch)
+		if !isConfirmed {
+			return s.newBacklogError()
+		}
+	}
+	return nil
+}
+
+// confirmBatch fails while the checkpoints lag.
+func (x *index) confirmBatch(ids []protocol.FragmentID) bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if len(x.recentUnconfirmed) >= maxRecentEntryCount {
+		return false
+	}
+	for _, id := range ids {
+		x.recentUnconfirmed[id] = 0
+	}
+	x.markChangedLocked()
+	return true
+}
+
+// Unconfirm undoes Confirm, and is no more durable. It ignores the fragments that are absent or already unconfirmed.
+func (s *Store) Unconfirm(ids []protocol.FragmentID) error {
+	// On the maintainer, no delete can come between the check and the change.
+	return s.submit(task{action: func() error {
+		for _, id := range ids {
+			err := s.index.unconfirmFragment(id)
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}})
+}
+
+func (x *index) unconfirmFragment(id protocol.FragmentID) error {
+	current, err := x.get(id)
+	if err != nil || !current.isPresent() {
+		return err
+	}
+	isUnconfirmed, err := x.isUnconfirmed(id)
+	if err != nil || isUnconfirmed {
+		return err
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.recentUnconfirmed[id] = x.getUptime()
+	x.markChangedLocked()
+	return nil
+}
+
+func (x *index) isUnconfirmed(id protocol.FragmentID) (bool, error) {
+	x.mutex.RLock()
+	since, isKnown := x.recentUnconfirmed[id]
+	if !isKnown {
+		since, isKnown = x.frozenUnconfirmed[id]
+	}
+	x.mutex.RUnlock()
+	if isKnown {
+		return since.isPresent(), nil
+	}
+	_, exists, err := readRow(x.database, unconfirmedKeyPrefix, id, parseUptime)
+	return exists, err
+}
+
+// upgradeVersion builds the unconfirmed table of a version 0 index from its ConfirmedPosition, in one sequential
+// scan. It runs before anything else uses the index, and can be repeated after a crash.
+func (x *index) upgradeVersion() error {
+	if x.state.Version == indexVersion {
+		return nil
+	}
+	// After a downgrade, the table has rows that the earlier release did not maintain.
+	err := visitRows(x.scanUnconfirmed, func(stale indexRow[Uptime]) error {
+		return x.setUpgradedRow(stale.id, 0)
+	})
+	if err != nil {
+		return err
+	}
+	err = visitRows(x.scanEntries, func(scanned indexRow[entry]) error {
+		if scanned.value.getPosition() < x.state.Progress.ConfirmedPosition {
+			return nil
+		}
+		return x.setUpgradedRow(scanned.id, x.uptimeAtOpen)
+	})
+	if err != nil {
+		return err
+	}
+	x.state.Version = indexVersion
+	return nil
+}
+
+func (x *index) setUpgradedRow(id protocol.FragmentID, since Uptime) error {
+	x.recentUnconfirmed[id] = since
+	if len(x.recentUnconfirmed) < checkpointEntryCount {
+		return nil
+	}
+	return x.writeCheckpoint(x.beginCheckpoint())
+}

@@ -1,0 +1,155 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/segment"
+)
+
+const (
+	minExchangeTimeout = 2 * time.Second
+	maxAbortBatchSize  = 1024
+)
+
+// verdictMap has no entry for a fragment that received no answer.
+type verdictMap map[protocol.FragmentID]protocol.Verdict
+
+// selectIDs returns those of ids that received the expected verdict.
+func (m verdictMap) selectIDs(ids []protocol.FragmentID, expected protocol.Verdict) []protocol.FragmentID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id protocol.FragmentID) bool {
+		verdict, isAnswered := m[id]
+		return !isAnswered || verdict != expected
+	})
+}
+
+func (m verdictMap) selectUnanswered(ids []protocol.FragmentID) []protocol.FragmentID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id protocol.FragmentID) bool {
+		_, isAnswered := m[id]
+		return isAnswered
+	})
+}
+
+// round holds the collector's exchanges with the shards during one round.
+type round struct {
+	disk     *disk
+	store    *segment.Store
+	diskID   uint32
+	settings *protocol.Settings
+	// isUnreachable holds the shards that answered nothing in an exchange. The round
+	// asks them no more, so each costs one timeout however many fragments it has.
+	isUnreachable map[uint32]bool
+	// hasOpenQuestion holds the shards with a question or an abort that the next round must repeat.
+	hasOpenQuestion map[uint32]bool
+}
+
+func newRound(d *disk, store *segment.Store, diskID uint32, settings *protocol.Settings) *round {
+	return &round{
+		disk: d, store: store, diskID: diskID, settings: settings,
+		isUnreachable: map[uint32]bool{}, hasOpenQuestion: map[uint32]bool{},
+	}
+}
+
+func (r *round) getShardID(id protocol.FragmentID) uint32 {
+	return id.AttemptID().ShardID(r.settings.ShardCount)
+}
+
+// limitExchange bounds the delay that an unreachable shard adds to a round.
+func (r *round) limitExchange(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, max(getRoundInterval(r.settings), minExchangeTimeout))
+}
+
+// settleFragments acts on the verdicts on ids. It has the attempts of expiredIDs, a subset, aborted if they are pending.
+func (r *round) settleFragments(ctx context.Context, ids, expiredIDs []protocol.FragmentID) error {
+	verdicts, err := r.applyVerdicts(ctx, ids)
+	if err != nil {
+		return err
+	}
+	pendingIDs := verdicts.selectIDs(expiredIDs, protocol.Verdict_VERDICT_PENDING)
+	r.abortAttempts(ctx, pendingIDs)
+	verdicts, err = r.applyVerdicts(ctx, pendingIDs)
+	for _, id := range verdicts.selectIDs(pendingIDs, protocol.Verdict_VERDICT_PENDING) {
+		r.hasOpenQuestion[r.getShardID(id)] = true
+	}
+	return err
+}
+
+// applyVerdicts asks about fragments, deletes those with a DEAD verdict and confirms those with a KEEP verdict.
+// Any other verdict, like a missing one, changes nothing.
+func (r *round) applyVerdicts(ctx context.Context, ids []protocol.FragmentID) (verdictMap, error) {
+	verdicts := r.askShards(ctx, ids)
+	for batch := range slices.Chunk(verdicts.selectIDs(ids, protocol.Verdict_VERDICT_DEAD), protocol.MaxBatchFragments) {
+		err := r.store.Delete(batch)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return verdicts, cmp.Or(r.store.Confirm(verdicts.selectIDs(ids, protocol.Verdict_VERDICT_KEEP)), ctx.Err())
+}
+
+func (r *round) askShards(ctx context.Context, ids []protocol.FragmentID) verdictMap {
+	askedIDs := slices.DeleteFunc(slices.Clone(ids), func(id protocol.FragmentID) bool {
+		return r.isUnreachable[r.getShardID(id)]
+	})
+	exchangeCtx, cancel := r.limitExchange(ctx)
+	defer cancel()
+	var mutex sync.Mutex
+	verdicts := make(verdictMap, len(askedIDs))
+	hasAnswered := map[uint32]bool{}
+	err := fetchVerdicts(exchangeCtx, r.disk.options.Router, r.diskID, r.disk.storeID, askedIDs, func(batch []answer) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, a := range batch {
+			verdicts[a.id] = a.verdict
+			hasAnswered[r.getShardID(a.id)] = true
+		}
+	})
+	if err != nil && ctx.Err() == nil {
+		r.disk.logger.Warn("some fragments received no verdict", "error", err)
+	}
+	for _, id := range verdicts.selectUnanswered(ids) {
+		shardID := r.getShardID(id)
+		r.hasOpenQuestion[shardID] = true
+		r.isUnreachable[shardID] = !hasAnswered[shardID]
+	}
+	return verdicts
+}
+
+// abortAttempts proposes to abort the attempts of fragments. The result decides nothing: a commit may win the race.
+func (r *round) abortAttempts(ctx context.Context, ids []protocol.FragmentID) {
+	var proposing sync.WaitGroup
+	for shardID, shardFragments := range groupByShard(ids, r.settings.ShardCount) {
+		proposing.Go(func() {
+			err := r.proposeAborts(ctx, shardID, shardFragments)
+			if err != nil && ctx.Err() == nil {
+				r.disk.logger.Warn("cannot abort expired attempts", "shard", shardID, "error", err)
+			}
+		})
+	}
+	proposing.Wait()
+}
+
+func (r *round) proposeAborts(ctx context.Context, shardID uint32, ids []protocol.FragmentID) error {
+	ctx, cancel := r.limitExchange(ctx)
+	defer cancel()
+	for batch := range slices.Chunk(ids, maxAbortBatchSize) {
+		abort := &protocol.AbortAttempts{}
+		for i := range batch {
+			abort.AttemptIds = append(abort.AttemptIds, batch[i][:protocol.AttemptIDSize])
+		}
+		command := &protocol.Command{Operation: &protocol.Command_AbortAttempts{AbortAttempts: abort}}
+		err := r.disk.options.Router.CallGroup(ctx, shardID, rpc.Request{
+			Method:  protocol.Method_PROPOSE,
+			Message: &protocol.ProposeRequest{ShardId: shardID, Command: command},
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
