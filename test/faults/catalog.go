@@ -28,6 +28,7 @@ var plansByKind = map[string]func(*fault){
 	"delay":               (*fault).planDelay,
 	"duplicate":           (*fault).planDuplicates,
 	"lost-replies":        (*fault).planLostReplies,
+	"stale-map":           (*fault).planStaleMap,
 	"clock":               (*fault).planClockJump,
 	"empty-disk":          func(f *fault) { f.planDiskSwap(f.pickDiskRole(), false) },
 	"old-disk":            func(f *fault) { f.planDiskSwap(f.pickDiskRole(), true) },

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/test/history"
@@ -17,11 +18,18 @@ const pinnedKey = "pinned"
 type bucket struct {
 	name        string
 	isWriteOnce bool
+	// presentSince is the recorder's clock from which on the bucket has certainly existed, or maybeAbsent.
+	presentSince atomic.Int64
+	// isPaused keeps the workers from writing to the bucket while it is being emptied.
+	isPaused         atomic.Bool
+	deletionRequests chan struct{}
 }
 
 // bucketSet holds the buckets of a run. All but shared are its own, and are deleted at its end.
 type bucketSet struct {
-	shared, writeOnce *bucket
+	shared *bucket
+	// Every deletion of writeOnce must be refused. Those of recreated often succeed.
+	writeOnce, recreated *bucket
 	// sequences receives writes that cannot be resolved. Only its deletion fences them.
 	sequences *bucket
 }
@@ -31,13 +39,19 @@ func newBucketSet(options Options) bucketSet {
 	return bucketSet{
 		shared:    &bucket{name: options.Bucket},
 		writeOnce: &bucket{name: prefix + "write-once", isWriteOnce: true},
+		recreated: &bucket{name: prefix + "recreated", deletionRequests: make(chan struct{}, 1)},
 		sequences: &bucket{name: prefix + "sequences"},
 	}
 }
 
 // listHotBuckets returns the bucket of each hot group, from the busiest on.
-func (s bucketSet) listHotBuckets() [hotGroupCount]*bucket {
-	return [...]*bucket{s.shared, s.shared, s.shared, s.shared, s.writeOnce, s.shared, s.shared, s.shared}
+func (s bucketSet) listHotBuckets() (buckets [hotGroupCount]*bucket) {
+	for index := range buckets {
+		buckets[index] = s.shared
+	}
+	buckets[recreatedSlotIndex] = s.recreated
+	buckets[writeOnceSlotIndex] = s.writeOnce
+	return buckets
 }
 
 // drawHotCallCount returns for how many calls a new group is hot. A write-once key changes at most twice.
@@ -48,12 +62,19 @@ func (b *bucket) drawHotCallCount(random *rand.Rand) int {
 	return 16 << random.IntN(8)
 }
 
+func (s *session) createBucketIfAbsent(created *bucket) error {
+	err := s.native.CreateBucket(s.ctx, created.name, client.BucketOptions{IsWriteOnce: created.isWriteOnce})
+	if errors.Is(err, client.ErrBucketExists) {
+		return nil
+	}
+	return err
+}
+
 func (w *Workload) createBuckets() error {
 	caller := w.sessions[0].Load()
-	for _, created := range []*bucket{w.buckets.shared, w.buckets.writeOnce, w.buckets.sequences} {
-		options := client.BucketOptions{IsWriteOnce: created.isWriteOnce}
-		err := caller.native.CreateBucket(caller.ctx, created.name, options)
-		if err != nil && !errors.Is(err, client.ErrBucketExists) {
+	for _, created := range []*bucket{w.buckets.shared, w.buckets.writeOnce, w.buckets.recreated, w.buckets.sequences} {
+		err := caller.createBucketIfAbsent(created)
+		if err != nil {
 			return err
 		}
 	}

@@ -19,6 +19,9 @@ const (
 	keysPerGroup  = 8
 	hotGroupCount = 8
 	zipfExponent  = 1.1
+	// These hot groups get 12% and 7% of the calls.
+	recreatedSlotIndex = 2
+	writeOnceSlotIndex = 4
 )
 
 // key is an object name with its history.
@@ -121,6 +124,8 @@ type keySpace struct {
 	maxColdGroupCount int
 	// hotBuckets has the bucket of each element of hotGroups.
 	hotBuckets [hotGroupCount]*bucket
+	// recreatedCallCount is the number of further calls that go to the group at recreatedSlotIndex.
+	recreatedCallCount atomic.Int64
 
 	mutex      sync.Mutex
 	hotGroups  [hotGroupCount]*group
@@ -154,7 +159,7 @@ func (s *keySpace) acquireKey(random *rand.Rand, zipf *rand.Zipf) (acquired *key
 	if isCold = len(s.coldGroups) > 0 && random.IntN(8) == 0; isCold {
 		chosen = s.coldGroups[random.IntN(len(s.coldGroups))]
 	} else {
-		slotIndex := zipf.Uint64() % hotGroupCount
+		slotIndex := s.drawSlotIndex(zipf)
 		slot := &s.hotGroups[slotIndex]
 		if *slot == nil {
 			parent := s.hotBuckets[slotIndex]
@@ -168,6 +173,31 @@ func (s *keySpace) acquireKey(random *rand.Rand, zipf *rand.Zipf) (acquired *key
 	}
 	chosen.userCount.Add(1)
 	return chosen.keys[zipf.Uint64()%keysPerGroup], isCold
+}
+
+func (s *keySpace) drawSlotIndex(zipf *rand.Zipf) uint64 {
+	slotIndex := zipf.Uint64() % hotGroupCount
+	remainingCount := s.recreatedCallCount.Add(-1)
+	if remainingCount >= 0 {
+		slotIndex = recreatedSlotIndex
+	}
+	if s.hotBuckets[slotIndex].isPaused.Load() {
+		return 0
+	}
+	return slotIndex
+}
+
+// acquireGroups returns the groups of a bucket that are not being retired, and increments their userCount.
+func (s *keySpace) acquireGroups(parent *bucket) (groups []*group) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, listed := range slices.Concat(s.coldGroups, s.hotGroups[:]) {
+		if listed != nil && listed.bucket == parent {
+			listed.userCount.Add(1)
+			groups = append(groups, listed)
+		}
+	}
+	return groups
 }
 
 func releaseKey(released *key) { released.group.userCount.Add(-1) }

@@ -23,11 +23,12 @@ func (w *Workload) recordLookup(k *key, variant string, operation history.Operat
 		if k.hasDerivedWriteIDs {
 			operation.WriteID = client.WriteID{}
 		}
-	case errors.Is(err, client.ErrNotFound) && operation.Kind != history.Wait:
+	case isAnyOf(err, client.ErrNotFound, client.ErrBucketNotFound) && operation.Kind != history.Wait:
 		operation.Result = history.Absent
-	case !isAnyOf(err, client.ErrInvalidRange, errRangeRefused):
+	case !isAnyOf(err, client.ErrInvalidRange, errRangeRefused, client.ErrBucketNotFound):
 		w.checkReadError(k, time.UnixMilli(operation.CallUnixMs), false, err)
 	}
+	w.checkBucketAbsence(k.group.bucket, operation.Call, err)
 	w.recordCall(k, variant, operation, err)
 	return operation.Result
 }
@@ -47,7 +48,7 @@ func (w *Workload) checkReadError(k *key, start time.Time, isLive bool, err erro
 		if !w.options.MayBeUnreadable(time.Now().Add(-min(time.Since(start), longTimeout))) {
 			w.AddViolation(history.Durability, "read of %s with at most m storage servers impaired: %v", k.name, err)
 		}
-	case !isAnyOf(err, client.ErrUnavailable, client.ErrOutcomeUnknown, client.ErrClosed, context.DeadlineExceeded, context.Canceled):
+	case !isUnavailable(err) && !errors.Is(err, client.ErrOutcomeUnknown):
 		w.AddViolation(history.Contract, "read of %s: %v", k.name, err)
 	}
 }

@@ -87,6 +87,12 @@ func (w *Workload) verifyGroup(random *rand.Rand, verified *group) (presentKeys 
 	return presentKeys, nil
 }
 
+func (w *Workload) deleteKey(ctx context.Context, target nativeStore, k *key) history.Result {
+	deletion := write{key: k, Operation: history.Operation{Kind: history.Delete, WriteID: target.NewWriteID()}}
+	defer k.addFinishedWrite(deletion)
+	return w.sendWrite(ctx, target, deletion)
+}
+
 // retireGroup verifies a group, deletes its objects and checks its histories. After an error it may be called again.
 func (w *Workload) retireGroup(random *rand.Rand, retired *group) error {
 	presentKeys, err := w.verifyGroup(random, retired)
@@ -97,8 +103,8 @@ func (w *Workload) retireGroup(random *rand.Rand, retired *group) error {
 	ctx, cancel := context.WithTimeout(caller.ctx, longTimeout)
 	defer cancel()
 	for _, k := range presentKeys {
-		deletion := write{key: k, Operation: history.Operation{Kind: history.Delete, WriteID: caller.native.NewWriteID()}}
-		if result := w.sendWrite(ctx, caller.native, deletion); result != history.Committed {
+		result := w.deleteKey(ctx, caller.native, k)
+		if result != history.Committed {
 			return fmt.Errorf("the delete of %s has the result %s", k.name, result)
 		}
 	}
@@ -125,7 +131,14 @@ func (w *Workload) finishGroups(groups []*group, finish func(*rand.Rand, *group)
 	for index, remaining := range groups {
 		calls.Go(func() error {
 			random := rand.New(rand.NewPCG(w.options.Seed, uint64(index)))
-			err := w.retryFinalCall(func() error { return finish(random, remaining) })
+			err := w.retryFinalCall(func() error {
+				err := finish(random, remaining)
+				if errors.Is(err, client.ErrBucketNotFound) {
+					// A deletion with an unknown outcome has taken effect.
+					err = errors.Join(err, w.pickSession(random).createBucketIfAbsent(remaining.bucket))
+				}
+				return err
+			})
 			if err == nil {
 				return nil
 			}
@@ -159,6 +172,7 @@ func (w *Workload) VerifyObjects() int64 {
 func (w *Workload) RetireObjects() {
 	w.finishGroups(w.keys.listGroups(), w.retireGroup)
 	w.goroutines.Wait()
+	w.removeBucket(w.buckets.recreated)
 	w.removeWriteOnceBucket()
 	if err := w.abortUploads(w.sessions[0].Load()); err != nil {
 		w.AddViolation(history.Progress, "abort the unfinished uploads: %v", err)

@@ -81,6 +81,11 @@ func Start(options Options) (*Workload, error) {
 	for index := range options.WorkerCount {
 		w.goroutines.Go(func() { w.runWorker(rand.New(rand.NewPCG(options.Seed, uint64(index)+1))) })
 	}
+	random := rand.New(rand.NewPCG(options.Seed, math.MaxUint64))
+	for _, deleted := range []*bucket{w.buckets.writeOnce, w.buckets.recreated} {
+		deleter := &bucketDeleter{Workload: w, random: forkRandom(random), bucket: deleted}
+		w.goroutines.Go(deleter.run)
+	}
 	return w, nil
 }
 
@@ -143,7 +148,7 @@ func (w *Workload) runWorker(random *rand.Rand) {
 		}
 		k, isCold := w.keys.acquireKey(random, zipf)
 		switch {
-		case random.IntN(16) == 0:
+		case random.IntN(16) == 0 || (k.group.bucket == w.buckets.recreated && random.IntN(4) == 0):
 			w.runLateRetry(random, k)
 		case random.IntN(128) == 0:
 			private := w.keys.newPrivateGroup(w.buckets.sequences)

@@ -168,9 +168,14 @@ func isAnyOf(err error, targets ...error) bool {
 	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 }
 
+// isUnavailable reports an error that any fault or timeout may cause.
+func isUnavailable(err error) bool {
+	return isAnyOf(err, client.ErrUnavailable, client.ErrClosed, context.DeadlineExceeded, context.Canceled)
+}
+
 // isClockRefusal reports the refusal of an ID from the future.
 func isClockRefusal(err error) bool {
-	return strings.Contains(err.Error(), "ahead of the metadata server")
+	return err != nil && strings.Contains(err.Error(), "ahead of the metadata server")
 }
 
 // recordWrite ends a try. It takes each error at its documented meaning.
@@ -191,8 +196,8 @@ func (w *Workload) recordWrite(k *key, variant string, operation history.Operati
 		operation.Result = history.Refused
 	case isAnyOf(err, client.ErrOutcomeUnknown, client.ErrWriteIDExpired):
 		operation.Result = history.Unknown
-	case isAnyOf(err, client.ErrUnavailable, client.ErrAttemptExpired, client.ErrUploadNotFound, client.ErrInvalidPart, client.ErrClosed,
-		context.DeadlineExceeded, context.Canceled) || isClockRefusal(err):
+	case isUnavailable(err), isClockRefusal(err), errors.Is(err, client.ErrBucketNotFound),
+		isAnyOf(err, client.ErrAttemptExpired, client.ErrUploadNotFound, client.ErrInvalidPart):
 		operation.Result = history.Refused
 	default:
 		operation.Result = history.Unknown
@@ -203,6 +208,7 @@ func (w *Workload) recordWrite(k *key, variant string, operation history.Operati
 }
 
 func (w *Workload) recordWriteCall(k *key, variant string, operation history.Operation, err error) {
+	w.checkBucketAbsence(k.group.bucket, operation.Call, err)
 	w.recordCall(k, variant, operation, err)
 	isFirstReply := k.trackWrite(operation)
 	if isFirstReply && !hasCompleteOutcome(operation) && !k.hasDerivedWriteIDs {
@@ -225,9 +231,11 @@ func (w *Workload) resolveWrite(ctx context.Context, target nativeStore, k *key,
 	operation := w.startCall(history.Operation{Kind: history.Resolve, WriteID: writeID, Result: history.Unknown}, target)
 	outcome, err := target.Resolve(ctx, k.getBucketName(), k.name, writeID)
 	w.endCall(&operation)
+	isDocumented := isClockRefusal(err) ||
+		isAnyOf(err, client.ErrOutcomeUnknown, client.ErrWriteIDExpired, client.ErrClosed, client.ErrBucketNotFound)
 	if result, isFinal := resultsByOutcome[outcome.Kind]; err == nil && isFinal {
 		operation.Result, operation.Version, operation.PreviousVersion, operation.HasPreviousVersion = result, outcome.Version, outcome.PreviousVersion, true
-	} else if err == nil || !isAnyOf(err, client.ErrOutcomeUnknown, client.ErrWriteIDExpired, client.ErrClosed) && !isClockRefusal(err) {
+	} else if !isDocumented {
 		w.AddViolation(history.Contract, "resolve of %s returned the outcome %s and the error %v", k.name, outcome.Kind, err)
 	}
 	w.recordWriteCall(k, "resolve", operation, err)
