@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/curlew-genomics/cpstore/internal/invariants"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/shard/row"
 )
@@ -171,6 +172,9 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 		t.result.Error = t.dispatchCommand()
 		t.releaseRefusedFragments()
 		t.flushDeletes()
+		if invariants.Enabled {
+			t.newChecker().checkEntry()
+		}
 	}
 	if t.err != nil {
 		return nil, fmt.Errorf("apply entry %d to shard %d: %w", index, s.id, t.err)

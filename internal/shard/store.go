@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/invariants"
 )
 
 // maxPointDeletes is the number of rows above which one range tombstone is
@@ -141,6 +143,11 @@ func (t *transaction) deleteRow(key rowKey) {
 
 // updateCaches is called for every write of a single row.
 func (t *transaction) updateCaches(key rowKey, value []byte, exists bool) {
+	if invariants.Enabled && exists {
+		t.newChecker().checkWrite(key, value)
+	} else if invariants.Enabled {
+		t.newChecker().checkRowDeletion(key)
+	}
 	table := t.getTable(key)
 	if isCachedTable(table) {
 		t.cache.getSlot(key).Store(newCachedRow(t.index, key, value, exists))
