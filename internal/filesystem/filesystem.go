@@ -22,6 +22,8 @@ type FS interface {
 	CreateDataFile(name string) (DataFile, error)
 	// OpenDataFile opens an existing file for reading and writing.
 	OpenDataFile(name string) (DataFile, error)
+	// CanFreePages reports whether a hole of one page frees that page, in the file system of a directory.
+	CanFreePages(directory string) (bool, error)
 }
 
 // DataFile is a sparse file with positional I/O. Its methods may be called
@@ -37,7 +39,7 @@ type DataFile interface {
 	WriteVectorAt(buffers [][]byte, offset int64) error
 	// SyncData makes the file's contents and size durable.
 	SyncData() error
-	// PunchHole deallocates a page-aligned range, which then reads as zeros. The size is unchanged.
+	// PunchHole zeroes a page-aligned range, and deallocates it if FS.CanFreePages. The size is unchanged.
 	PunchHole(offset, length int64) error
 	// Truncate sets the size.
 	Truncate(size int64) error

@@ -48,13 +48,16 @@ type Memory struct {
 	lockedPaths    map[string]bool
 	capacityBytes  int64
 	allocatedBytes int64
+	blockBytes     int64
 }
 
 var _ FS = (*Memory)(nil)
 
 // NewMemory returns an empty file system.
 func NewMemory() *Memory {
-	return &Memory{root: newDirectory(), lockedPaths: map[string]bool{}, capacityBytes: defaultCapacityBytes}
+	return &Memory{
+		root: newDirectory(), lockedPaths: map[string]bool{}, capacityBytes: defaultCapacityBytes, blockBytes: PageSize,
+	}
 }
 
 // SetCapacity makes writes fail with ENOSPC when they would allocate more than capacityBytes in all.
@@ -62,6 +65,20 @@ func (m *Memory) SetCapacity(capacityBytes int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.capacityBytes = capacityBytes
+}
+
+// SetBlockSize makes a hole free only the aligned blocks of blockBytes that it covers, and zero the rest, as XFS does.
+func (m *Memory) SetBlockSize(blockBytes int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.blockBytes = blockBytes
+}
+
+// CanFreePages implements FS.
+func (m *Memory) CanFreePages(string) (bool, error) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.blockBytes == PageSize, nil
 }
 
 // SetFaultHook installs hook; nil removes it. Clones do not inherit it.

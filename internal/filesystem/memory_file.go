@@ -132,7 +132,12 @@ func (f *memoryFile) PunchHole(offset, length int64) error {
 			return syscall.EINVAL
 		}
 		for position := offset; position < min(offset+length, f.node.size); position += PageSize {
-			f.setPageLocked(position/PageSize, nil)
+			blockOffset := position - position%f.memory.blockBytes
+			if blockOffset >= offset && blockOffset+f.memory.blockBytes <= offset+length {
+				f.setPageLocked(position/PageSize, nil)
+			} else if f.node.pages[position/PageSize] != nil {
+				f.setPageLocked(position/PageSize, new(page))
+			}
 		}
 		return nil
 	})

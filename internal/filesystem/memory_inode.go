@@ -83,6 +83,7 @@ func (m *Memory) cloneWith(isPersisted func() bool) *Memory {
 	cloner := cloner{isPersisted: isPersisted, clones: map[*inode]*inode{}}
 	clone := NewMemory()
 	clone.capacityBytes = m.capacityBytes
+	clone.blockBytes = m.blockBytes
 	clone.root = cloner.cloneInode(m.root)
 	for _, node := range cloner.clones {
 		clone.allocatedBytes += int64(len(node.pages)) * PageSize

@@ -5,8 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/invariants"
 )
 
 // A checkpoint is urgent at either limit; together they bound memory and recovery time.
@@ -34,6 +37,10 @@ type checkpointState struct {
 	// IsRebuilding is set until the index has covered every segment once.
 	IsRebuilding bool
 	Progress     Progress
+	// RetainsHoles is set if the file system cannot free single pages. It is constant while the store is open.
+	RetainsHoles bool
+	// Retained is indexed by segment ID. Only the maintainer changes it.
+	Retained map[uint32]retainedSpace
 }
 
 // checkpoint is a consistent copy of the index's changes.
@@ -91,9 +98,13 @@ func (x *index) beginCheckpoint() checkpoint {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.state.Uptime = x.getUptime()
+	if invariants.Enabled {
+		x.assertCheckpointLocked()
+	}
 	frozen := checkpoint{
 		state: x.state, entries: x.recent, unconfirmed: x.recentUnconfirmed, segments: map[uint32]segmentUsage{},
 	}
+	frozen.state.Retained = maps.Clone(x.state.Retained)
 	for segmentID := range x.changedSegments {
 		frozen.segments[segmentID] = x.segments[segmentID]
 		if x.segments[segmentID].fragmentCount == 0 {

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/invariants"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -18,6 +20,11 @@ var zeroPage [pageSize]byte
 // A commit begins only after the previous one is durable, which recovery relies on.
 type committer struct {
 	store *Store
+	// isRewriting marks the committer of a rewrite, which stays in one segment and may use the reserve.
+	isRewriting bool
+
+	// mutex guards file and position against reserveSegment.
+	mutex sync.Mutex
 	// file is the segment of position, or nil before the first commit to it.
 	file     filesystem.DataFile
 	position Position
@@ -34,9 +41,26 @@ type committer struct {
 	indexByID   map[protocol.FragmentID]int
 }
 
+func newCommitter(store *Store, position Position) *committer {
+	return &committer{store: store, position: position, indexByID: map[protocol.FragmentID]int{}}
+}
+
+// reserveSegment seals the active segment, skips the next one and returns a committer for it.
+// Recovery starts at the checkpoint's position, so the maintainer must be done with it before a checkpoint begins.
+func (c *committer) reserveSegment() *committer {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.closeSegment()
+	reservedID := c.position.getSegmentID() + 1
+	c.position = newPosition(reservedID+1, 0)
+	c.store.index.apply(nil, c.position)
+	target := newCommitter(c.store, newPosition(reservedID, 0))
+	target.isRewriting = true
+	return target
+}
+
 func (c *committer) run() {
 	s := c.store
-	c.indexByID = map[protocol.FragmentID]int{}
 	var requests []writeRequest
 	for isRunning := true; isRunning; {
 		select {
@@ -54,6 +78,8 @@ func (c *committer) run() {
 			clear(requests)
 		}
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.closeSegment()
 }
 
@@ -110,9 +136,14 @@ func (c *committer) appendFragments() error {
 	if _, _, isFull := s.index.getBacklog(); isFull {
 		return s.newBacklogError()
 	}
-	if getOffset(c.position.getPage()) >= s.options.SegmentBytes {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isRewriting && getOffset(c.position.getPage()) >= s.options.SegmentBytes {
 		c.closeSegment()
 		c.position = newPosition(c.position.getSegmentID()+1, 0)
+	}
+	if invariants.Enabled {
+		c.assertAppendOnly()
 	}
 	end := c.layOutCommit()
 	defer clear(c.vector)
@@ -191,7 +222,7 @@ func (c *committer) layOutCommit() Position {
 // prepareSegment checks that size bytes fit outside the reserve, and creates the segment if it is new.
 func (c *committer) prepareSegment(size int64) error {
 	s := c.store
-	if c.budgetBytes < size {
+	if !c.isRewriting && c.budgetBytes < size {
 		_, freeBytes, err := s.measureSpace()
 		if err != nil {
 			return s.fail(err)

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"slices"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -21,8 +20,8 @@ const (
 	holeCostBytes = 96 << 10
 	// At most 1/maxCopyRatio of a segment is copied to avoid holes.
 	maxCopyRatio = 4
-	// moveWindow fragments are moved at a time, which bounds memory and the delay to other writes.
-	moveWindow = 16
+	// About moveWindowBytes are moved at a time, which bounds memory and the delay to other writes.
+	moveWindowBytes = 2 << 20
 )
 
 // findSparseSegment returns the mostly dead sealed segment that has been unchanged for longest.
@@ -76,34 +75,43 @@ func (m *maintainer) compactSegment() error {
 	}
 	m.compactionTimer = time.After(compactionInterval)
 	s.index.postponeCompaction(segmentID)
-	m.moveFragments(segmentID)
+	m.moveFragments(segmentID, s.enqueueMoves)
 	return m.reclaimSegment(segmentID)
 }
 
-// moveFragments copies a sealed segment's live fragments to the active one. The
-// maintainer waits for the moves, so no delete can race them. A fragment that is
-// corrupt, or that the committer refuses, stays where it is.
-func (m *maintainer) moveFragments(segmentID uint32) {
+// moveFragments passes a sealed segment's live fragments to write, which answers each request. The maintainer waits
+// for the moves, so no delete can race them. A fragment that is corrupt, or whose write is refused, stays where it is.
+func (m *maintainer) moveFragments(segmentID uint32, write func([]writeRequest)) {
 	ids, err := m.store.listSegmentFragments(segmentID)
 	if err != nil {
 		m.store.options.Logger.Warn("cannot compact a segment", "segment", segmentID, "error", err)
 	}
-	moved := make(chan location, moveWindow)
-	for window := range slices.Chunk(ids, moveWindow) {
-		for _, id := range window {
-			m.moveFragment(id, moved)
+	moved := make(chan location, moveWindowBytes/pageSize)
+	for len(ids) > 0 {
+		var window []writeRequest
+		for windowBytes := 0; len(ids) > 0 && windowBytes < moveWindowBytes; ids = ids[1:] {
+			request, err := m.store.prepareMove(ids[0], moved)
+			if err == nil {
+				window = append(window, request)
+				windowBytes += request.getPaddedSize()
+			}
 		}
+		write(window)
 		for range window {
-			if previous := <-moved; previous.isValid() {
+			previous := <-moved
+			if previous.isValid() {
 				m.addGarbage(previous, notLogged)
 			}
 		}
 	}
 }
 
-// moveFragment sends the old location to moved, or a zero location on a failure.
-func (m *maintainer) moveFragment(id protocol.FragmentID, moved chan<- location) {
-	found, data, err := m.store.readVerified(id)
+// prepareMove reads a fragment. Its request sends the old location to moved, or a zero location on a failure.
+func (s *Store) prepareMove(id protocol.FragmentID, moved chan<- location) (writeRequest, error) {
+	found, data, err := s.readVerified(id)
+	if err != nil {
+		return writeRequest{}, err
+	}
 	done := func(err error) {
 		data.Release()
 		if err != nil {
@@ -112,10 +120,15 @@ func (m *maintainer) moveFragment(id protocol.FragmentID, moved chan<- location)
 			moved <- found.location
 		}
 	}
-	if err == nil {
-		err = m.store.enqueue(writeRequest{Fragment{id, found.seed, found.table, data.Bytes}, found, done})
-	}
-	if err != nil {
-		done(err)
+	return writeRequest{Fragment{id, found.seed, found.table, data.Bytes}, found, done}, nil
+}
+
+// enqueueMoves writes to the active segment.
+func (s *Store) enqueueMoves(requests []writeRequest) {
+	for _, request := range requests {
+		err := s.enqueue(request)
+		if err != nil {
+			request.done(err)
+		}
 	}
 }

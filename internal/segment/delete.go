@@ -77,7 +77,10 @@ func (m *maintainer) applyDeletes(changes []change, logNumber uint32) {
 	m.store.index.apply(changes, 0)
 	m.deleteCount += uint64(len(changes))
 	for _, c := range changes {
-		m.addGarbage(c.previous.location, logNumber).deletedBytes += uint64(c.previous.size)
+		size := uint64(c.previous.size)
+		m.addGarbage(c.previous.location, logNumber).deletedBytes += size
+		m.store.deletedBytes.Add(size)
+		m.store.index.retainSpace(c.previous.segmentID, size)
 	}
 }
 

@@ -148,8 +148,12 @@ func (s *Store) adjustBallast() error {
 // measureSpace returns the file system's size and the space that is left for fragments.
 func (s *Store) measureSpace() (capacityBytes, freeBytes uint64, err error) {
 	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
-	reserveBytes := min(max(usage.TotalBytes/100, minReserveBytes), maxReserveBytes)
+	reserveBytes := computeReserveBytes(usage.TotalBytes)
 	return usage.TotalBytes, max(usage.AvailBytes, reserveBytes) - reserveBytes, err
+}
+
+func computeReserveBytes(capacityBytes uint64) uint64 {
+	return min(max(capacityBytes/100, minReserveBytes), maxReserveBytes)
 }
 
 // discardIndex removes the index. The rename makes that atomic in a crash.

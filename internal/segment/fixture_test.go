@@ -159,8 +159,11 @@ func holdSegmentSyncs(memory *filesystem.Memory) (release func()) {
 
 // runWithStore runs test in simulated time.
 func runWithStore(t *testing.T, test func(t *testing.T, memory *filesystem.Memory, store *Store)) {
+	runWithMemory(t, filesystem.NewMemory(), test)
+}
+
+func runWithMemory(t *testing.T, memory *filesystem.Memory, test func(*testing.T, *filesystem.Memory, *Store)) {
 	synctest.Test(t, func(t *testing.T) {
-		memory := filesystem.NewMemory()
 		store := openTestStore(t, memory)
 		defer func() { assert.NoError(t, store.Close()) }()
 		test(t, memory, store)

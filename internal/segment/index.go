@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/curlew-genomics/cpstore/internal/async"
+	"github.com/curlew-genomics/cpstore/internal/invariants"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -178,6 +179,9 @@ func (x *index) apply(changes []change, end Position) {
 	defer x.mutex.Unlock()
 	uptime := x.getUptime()
 	for _, c := range changes {
+		if invariants.Enabled {
+			x.assertChangeLocked(c)
+		}
 		if c.previous.isPresent() {
 			x.countLocked(c.previous.location, -1, now)
 			x.removalCount.Add(1)

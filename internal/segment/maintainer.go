@@ -3,6 +3,7 @@ package segment
 import (
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/invariants"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -42,15 +43,20 @@ type maintainer struct {
 	activeSegmentID uint32
 	// deleteCount counts the deletes since the database was last compacted.
 	deleteCount uint64
+	// rewriteFailedAt is indexed by segment ID.
+	rewriteFailedAt map[uint32]time.Time
 	// checkpointDone is not nil while a checkpoint is being written.
 	checkpointDone chan struct{}
 
 	// Each timer is nil while it has nothing to do, so an idle store never wakes.
-	reclaimTimer, checkpointTimer, compactionTimer <-chan time.Time
+	reclaimTimer, checkpointTimer, compactionTimer, rewriteTimer <-chan time.Time
 }
 
 func newMaintainer(store *Store) *maintainer {
-	return &maintainer{store: store, log: deleteLog{store: store}, garbage: map[uint32]*garbage{}, punchedSegments: map[uint32]struct{}{}}
+	return &maintainer{
+		store: store, log: deleteLog{store: store}, garbage: map[uint32]*garbage{},
+		punchedSegments: map[uint32]struct{}{}, rewriteFailedAt: map[uint32]time.Time{},
+	}
 }
 
 // run returns after the committer has, because the store is closing or has failed.
@@ -59,16 +65,7 @@ func (m *maintainer) run(committerDone <-chan struct{}) {
 	s.index.database.canWaitForSpace.Store(true)
 	m.scheduleCompaction()
 	for {
-		hasChanges, isUrgent, _ := s.index.getBacklog()
-		if isUrgent {
-			m.startCheckpoint()
-		}
-		if (hasChanges || len(m.log.numbers) > 0) && m.checkpointTimer == nil {
-			m.checkpointTimer = time.After(checkpointDelay)
-		}
-		if len(m.garbage) > 0 && m.reclaimTimer == nil {
-			m.reclaimTimer = time.After(reclaimDelay)
-		}
+		m.scheduleWork()
 		select {
 		case request := <-s.tasks:
 			m.runTasks(request)
@@ -80,7 +77,7 @@ func (m *maintainer) run(committerDone <-chan struct{}) {
 			m.checkpointTimer = nil
 			m.startCheckpoint()
 		case <-s.checkpointRequests:
-			hasChanges, _, _ = s.index.getBacklog()
+			hasChanges, _, _ := s.index.getBacklog()
 			if hasChanges {
 				m.startCheckpoint()
 			}
@@ -89,10 +86,31 @@ func (m *maintainer) run(committerDone <-chan struct{}) {
 		case <-m.compactionTimer:
 			m.compactionTimer = nil
 			m.check(m.compactSegment())
+		case <-m.rewriteTimer:
+			m.rewriteTimer = nil
+			m.check(m.rewriteSegments())
 		case <-committerDone:
 			m.stop()
 			return
 		}
+	}
+}
+
+// scheduleWork starts an urgent checkpoint, and sets each timer that has something to do.
+func (m *maintainer) scheduleWork() {
+	s := m.store
+	hasChanges, isUrgent, _ := s.index.getBacklog()
+	if isUrgent {
+		m.startCheckpoint()
+	}
+	if (hasChanges || len(m.log.numbers) > 0) && m.checkpointTimer == nil {
+		m.checkpointTimer = time.After(checkpointDelay)
+	}
+	if len(m.garbage) > 0 && m.reclaimTimer == nil {
+		m.reclaimTimer = time.After(reclaimDelay)
+	}
+	if len(s.index.state.Retained) > 0 && m.rewriteTimer == nil {
+		m.rewriteTimer = time.After(rewriteCheckInterval)
 	}
 }
 
@@ -164,6 +182,9 @@ func (m *maintainer) prepareCheckpoint() (write func() error, err error) {
 	}
 	frozen, logNumbers := s.index.beginCheckpoint(), m.log.rotate(firstKeptLogNumber)
 	frozen.state.LogNumber = m.log.lastNumber
+	if invariants.Enabled {
+		m.assertLogsAreObsolete(logNumbers)
+	}
 	// Pebble compacts only when more is written, so an emptied index would keep its size.
 	fragmentCount, _ := s.index.getTotals()
 	shouldCompact := m.deleteCount > fragmentCount

@@ -98,6 +98,7 @@ func (m *storeModel) checkUnconfirmed(t *rapid.T, presentIDs []protocol.Fragment
 
 func (m *storeModel) wait(t *rapid.T) {
 	time.Sleep(rapid.SampledFrom([]time.Duration{2 * reclaimDelay, 2 * checkpointDelay, 3 * compactionDelay}).Draw(t, "duration") + time.Millisecond)
+	waitForRewrites(m.store)
 	require.Equal(t, countLiveBytes(t, m.store), getSegmentBytes(m.memory))
 }
 
@@ -138,6 +139,7 @@ func TestStoreMatchesModel(t *testing.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			model := &storeModel{memory: filesystem.NewMemory(), sizes: map[int]int{}}
 			model.isConfirmed = map[protocol.FragmentID]bool{}
+			model.memory.SetBlockSize(rapid.SampledFrom([]int64{pageSize, largeBlockBytes}).Draw(t, "block size"))
 			model.store = openTestStore(t, model.memory)
 			defer func() { _ = model.store.Close() }()
 			t.Repeat(map[string]func(*rapid.T){

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/invariants"
 )
 
 // pageRange is the pages [start, end) of a segment.
@@ -26,7 +27,9 @@ func (m *maintainer) reclaimSegment(segmentID uint32) error {
 	if err := m.unlinkOrPunch(segmentID, pending.locations); err != nil {
 		return err
 	}
-	s.reclaimedBytes.Add(pending.deletedBytes)
+	if !s.index.state.RetainsHoles {
+		s.reclaimedBytes.Add(pending.deletedBytes)
+	}
 	delete(m.garbage, segmentID)
 	return nil
 }
@@ -38,15 +41,21 @@ func (m *maintainer) unlinkOrPunch(segmentID uint32, garbage []location) error {
 	}
 	if s.index.isRemovable(segmentID) {
 		m.hasUnsyncedUnlinks = true
-		err := s.options.FS.Remove(s.getFilePath(segmentsDirectory, segmentID))
+		err := ignoreNotExist(s.options.FS.Remove(s.getFilePath(segmentsDirectory, segmentID)))
 		s.files.drop(segmentID)
 		delete(m.punchedSegments, segmentID)
-		return ignoreNotExist(err)
+		if err == nil {
+			s.reclaimedBytes.Add(s.index.releaseRetainedSpace(segmentID))
+		}
+		return err
 	}
 	slices.SortFunc(garbage, func(a, b location) int { return cmp.Compare(a.dataPage, b.dataPage) })
 	holes, err := m.planHoles(garbage)
 	if err != nil {
 		return ignoreNotExist(err)
+	}
+	if invariants.Enabled {
+		s.assertHolesAreDead(garbage, holes)
 	}
 	return m.punchHoles(segmentID, holes)
 }
@@ -88,6 +97,7 @@ func (m *maintainer) punchHoles(segmentID uint32, holes []pageRange) error {
 		return nil
 	}
 	m.punchedSegments[segmentID] = struct{}{}
+	m.store.index.retainSpace(segmentID, 0)
 	return m.store.files.use(segmentID, func(file filesystem.DataFile) error {
 		for _, hole := range holes {
 			if err := file.PunchHole(getOffset(hole.start), getOffset(hole.end-hole.start)); err != nil {

@@ -97,7 +97,7 @@ func (m *maintainer) reclaimDueGarbage() error {
 				continue
 			}
 			if m.store.index.isCopyCheaper(segmentID, len(pending.locations)) {
-				m.moveFragments(segmentID)
+				m.moveFragments(segmentID, m.store.enqueueMoves)
 			}
 		}
 		totalBytes -= min(totalBytes, pending.totalBytes)

@@ -116,6 +116,7 @@ func (w *workload) requireRecovery(t *testing.T, memory *filesystem.Memory, expe
 	}
 	require.Equal(t, presentCount, store.GetStats().FragmentCount)
 	time.Sleep(2 * reclaimDelay)
+	waitForRewrites(store)
 	require.Equal(t, countLiveBytes(t, store), getSegmentBytes(memory))
 	writeEach(t, store, newFragment(1000, 10))
 	require.NoError(t, store.Close())
@@ -156,9 +157,17 @@ func (w *workload) recordCrashes(memory *filesystem.Memory, crashes *[]crash, pr
 	})
 }
 
-func TestCrashAtEveryWritePoint(t *testing.T) {
+// runWithEachBlockSize runs test for a store that frees space by holes, and for one that has to rewrite its segments.
+func runWithEachBlockSize(t *testing.T, test func(t *testing.T, newMemory func() *filesystem.Memory)) {
+	t.Run("small blocks", func(t *testing.T) { test(t, filesystem.NewMemory) })
+	t.Run("large blocks", func(t *testing.T) { test(t, newLargeBlockMemory) })
+}
+
+func TestCrashAtEveryWritePoint(t *testing.T) { runWithEachBlockSize(t, crashAtEveryWritePoint) }
+
+func crashAtEveryWritePoint(t *testing.T, newMemory func() *filesystem.Memory) {
 	synctest.Test(t, func(t *testing.T) {
-		memory, w := filesystem.NewMemory(), newWorkload()
+		memory, w := newMemory(), newWorkload()
 		var crashes []crash
 		w.recordCrashes(memory, &crashes, 0, 0.5, 0.95, 1)
 		require.NoError(t, w.run(memory))
@@ -179,10 +188,12 @@ func TestCrashAtEveryWritePoint(t *testing.T) {
 	})
 }
 
-func TestFailureAtEveryWritePoint(t *testing.T) {
+func TestFailureAtEveryWritePoint(t *testing.T) { runWithEachBlockSize(t, failAtEveryWritePoint) }
+
+func failAtEveryWritePoint(t *testing.T, newMemory func() *filesystem.Memory) {
 	for failingIndex, hasFailed := int64(1), true; hasFailed; failingIndex++ {
 		synctest.Test(t, func(t *testing.T) {
-			memory, w := filesystem.NewMemory(), newWorkload()
+			memory, w := newMemory(), newWorkload()
 			var operationCount atomic.Int64
 			var isFatal atomic.Bool
 			memory.SetFaultHook(func(operation filesystem.Operation, _ string) error {

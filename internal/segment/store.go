@@ -45,13 +45,14 @@ type Options struct {
 // Store is the fragment store of one disk. Its methods may be called
 // concurrently, also after Close. Their errors are *protocol.Error.
 type Store struct {
-	options  Options
-	identity identity
-	lock     io.Closer
-	index    *index
-	files    *fileCache
-	queue    writeQueue
-	tasks    chan task
+	options   Options
+	identity  identity
+	lock      io.Closer
+	index     *index
+	files     *fileCache
+	queue     writeQueue
+	committer *committer
+	tasks     chan task
 	// checkpointRequests wakes the maintainer.
 	checkpointRequests chan struct{}
 
@@ -62,7 +63,9 @@ type Store struct {
 	closeOnce sync.Once
 	running   sync.WaitGroup
 
-	commitCount, writtenBytes, reclaimedBytes atomic.Uint64
+	commitCount, writtenBytes atomic.Uint64
+	// Invariant: reclaimedBytes <= deletedBytes.
+	deletedBytes, reclaimedBytes atomic.Uint64
 }
 
 // Stats describes a store. The counters start at 0 when it is opened.
@@ -74,6 +77,8 @@ type Stats struct {
 	CommitCount, WrittenBytes uint64
 	// ReclaimedBytes counts the data of deleted fragments whose space has been returned.
 	ReclaimedBytes uint64
+	// UnreclaimedBytes is the data of the other deleted fragments.
+	UnreclaimedBytes uint64
 }
 
 // Open locks a directory and recovers the store in it.
@@ -103,17 +108,20 @@ func openStore(options Options) (*Store, error) {
 		s.index, err = openIndex(s)
 	}
 	if err == nil {
+		err = s.probeFileSystem()
+	}
+	if err == nil {
 		err = maintainer.recoverStore()
 	}
 	if err != nil {
 		s.cancel(err)
 		return nil, errors.Join(s.Err(), s.release())
 	}
-	committer := &committer{store: s, position: s.index.getPosition()}
+	s.committer = newCommitter(s, s.index.getPosition())
 	committerDone := make(chan struct{})
 	s.running.Go(func() {
 		defer close(committerDone)
-		committer.run()
+		s.committer.run()
 	})
 	s.running.Go(func() { maintainer.run(committerDone) })
 	return s, nil
@@ -197,6 +205,7 @@ func isOutOfDescriptors(err error) bool {
 // GetStats returns the current statistics. It makes one system call.
 func (s *Store) GetStats() Stats {
 	stats := Stats{CommitCount: s.commitCount.Load(), WrittenBytes: s.writtenBytes.Load(), ReclaimedBytes: s.reclaimedBytes.Load()}
+	stats.UnreclaimedBytes = s.deletedBytes.Load() - stats.ReclaimedBytes
 	stats.FragmentCount, stats.StoredBytes = s.index.getTotals()
 	// A failure reports no space, which keeps new fragments away.
 	stats.CapacityBytes, stats.FreeBytes, _ = s.measureSpace()
