@@ -72,6 +72,7 @@ type Server struct {
 	connections map[*serverConnection]struct{}
 	// admittedCounts counts authenticated connections by whether they belong to a node.
 	admittedCounts map[bool]int
+	usageByKey     map[string]*keyUsage
 }
 
 // NewServer returns a server without handlers or listeners.
@@ -84,6 +85,7 @@ func NewServer(options ServerOptions) *Server {
 		options:        options,
 		connections:    map[*serverConnection]struct{}{},
 		admittedCounts: map[bool]int{},
+		usageByKey:     map[string]*keyUsage{},
 		warningSampler: rate.Sometimes{First: 10, Interval: time.Second},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -196,7 +198,9 @@ func (s *Server) admitConnection(c *serverConnection) error {
 		return protocol.Errorf(protocol.Code_OVERLOADED, "the server has reached its limit of %d connections", s.options.MaxConnections)
 	}
 	s.admittedCounts[c.isNode()]++
-	c.isAdmitted = true
+	c.usage = cmp.Or(s.usageByKey[c.keyID], new(keyUsage))
+	c.usage.connectionCount++
+	s.usageByKey[c.keyID] = c.usage
 	return nil
 }
 
@@ -205,8 +209,13 @@ func (s *Server) removeConnection(c *serverConnection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.connections, c)
-	if c.isAdmitted {
-		s.admittedCounts[c.isNode()]--
+	if c.usage == nil {
+		return
+	}
+	s.admittedCounts[c.isNode()]--
+	c.usage.connectionCount--
+	if c.usage.connectionCount == 0 {
+		delete(s.usageByKey, c.keyID)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/async"
+	"github.com/curlew-genomics/cpstore/internal/buffer"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -18,11 +19,10 @@ const (
 	// guaranteedBytes of requests, and of replies, are available to a connection whatever the others use.
 	guaranteedBytes = 96 << 10
 	// A request of at least largeRequestBytes waits up to admissionTimeout for memory, which slows
-	// its sender down; a smaller one is refused at once. It must arrive within largeRequestTimeout.
-	largeRequestBytes   = 256 << 10
-	admissionTimeout    = 3 * time.Second
-	admissionInterval   = 5 * time.Millisecond
-	largeRequestTimeout = 2 * time.Minute
+	// its sender down; a smaller one is refused at once.
+	largeRequestBytes = 256 << 10
+	admissionTimeout  = 3 * time.Second
+	admissionInterval = 5 * time.Millisecond
 	// keepAliveInterval spaces the unsolicited pongs sent while pings are stuck behind a request.
 	keepAliveInterval = 50 * time.Millisecond
 	// closeLinger lets the peer read a kindClose frame before the connection is reset.
@@ -39,8 +39,9 @@ type serverConnection struct {
 	cancel context.CancelFunc
 
 	// Written during the handshake, under Server.mutex.
-	keyID      string
-	isAdmitted bool
+	keyID string
+	// usage is nil until the connection is admitted.
+	usage *keyUsage
 
 	requestBytes atomic.Int64
 	callCount    atomic.Int64
@@ -51,6 +52,7 @@ type serverConnection struct {
 	// Owned by the read goroutine.
 	isCorked      bool
 	keepAliveTime time.Time
+	arrival       arrival
 }
 
 func newServerConnection(server *Server, conn net.Conn) *serverConnection {
@@ -97,7 +99,10 @@ func (c *serverConnection) runHandshake() error {
 		return err
 	}
 	c.reader = frameReader{stream: stream, onProgress: c.sendKeepAlive}
-	c.socket.beforeReceive = c.uncork
+	c.socket.beforeReceive = func() {
+		c.uncork()
+		c.arrival.renewDeadline(c.socket)
+	}
 	err = c.socket.SetDeadline(time.Time{})
 	c.sender.start(c.socket, stream)
 	return err
@@ -139,10 +144,8 @@ func (c *serverConnection) serveFrame() error {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "frame of kind %d is not valid from a client", p.kind)
 	}
 	c.keepAliveTime = time.Time{}
-	if p.getBodyBytes() >= largeRequestBytes {
-		_ = c.socket.SetReadDeadline(time.Now().Add(largeRequestTimeout))
-		defer c.socket.SetReadDeadline(time.Time{}) //nolint:errcheck // The next read reports a closed connection.
-	}
+	c.arrival.isInProgress = true
+	defer c.arrival.finishBody(c.socket)
 	return c.serveRequest(p)
 }
 
@@ -157,7 +160,7 @@ func (c *serverConnection) serveRequest(p prefix) error {
 		call.Fail(err)
 		return c.reader.discardBody(p)
 	}
-	message, payload, err := c.reader.readBody(p)
+	message, payload, err := c.receiveBody(call, p)
 	if err != nil {
 		call.finish()
 		return err
@@ -201,13 +204,23 @@ func (s *Server) hasRoom(usedBytes, totalBytes, costBytes int64) bool {
 	return usedBytes+costBytes <= guaranteedBytes || usedBytes < limit/4 && totalBytes < limit
 }
 
+// hasRequestRoom is hasRoom for a request. Only a connection's guarantee is exempt from the limit of its key.
+func (c *serverConnection) hasRequestRoom(budget *atomic.Int64, costBytes int64) bool {
+	totalBytes := budget.Load()
+	if budget == &c.server.requestBytes {
+		totalBytes = max(totalBytes, 2*c.usage.arrivingBytes.Load())
+	}
+	return c.server.hasRoom(c.requestBytes.Load(), totalBytes, costBytes)
+}
+
+// admitRequest sets the call's budget and cost, which receiveBody then charges.
 func (c *serverConnection) admitRequest(call *Call, p prefix, access Access) error {
 	budget := &c.server.requestBytes
 	if access == AccessNode {
 		budget = &c.server.nodeRequestBytes
 	}
 	costBytes := int64(requestOverheadBytes + messageExpansionFactor*p.messageBytes + p.payloadBytes)
-	for waitTime := time.Duration(0); !c.server.hasRoom(c.requestBytes.Load(), budget.Load(), costBytes); waitTime += admissionInterval {
+	for waitTime := time.Duration(0); !c.hasRequestRoom(budget, costBytes); waitTime += admissionInterval {
 		if p.getBodyBytes() < largeRequestBytes || waitTime >= admissionTimeout || c.ctx.Err() != nil {
 			c.server.overloadCounter.Inc()
 			return protocol.Errorf(protocol.Code_OVERLOADED, "server is overloaded: unanswered requests hold %d bytes, %d of them on this connection",
@@ -217,10 +230,22 @@ func (c *serverConnection) admitRequest(call *Call, p prefix, access Access) err
 		c.sendKeepAlive()
 		time.Sleep(admissionInterval)
 	}
-	budget.Add(costBytes)
-	c.requestBytes.Add(costBytes)
 	call.budget, call.costBytes = budget, costBytes
 	return nil
+}
+
+// receiveBody reads the body of an admitted request, which is charged from then on, also after an error. A request
+// within the connection's guarantee counts toward the shared budget only once it has arrived.
+func (c *serverConnection) receiveBody(call *Call, p prefix) (message, payload *buffer.Buffer, err error) {
+	usedBytes := c.requestBytes.Add(call.costBytes)
+	if usedBytes <= guaranteedBytes {
+		defer call.budget.Add(call.costBytes)
+		return c.reader.readBody(p)
+	}
+	call.budget.Add(call.costBytes)
+	c.usage.arrivingBytes.Add(call.costBytes)
+	defer c.usage.arrivingBytes.Add(-call.costBytes)
+	return c.reader.readBody(p)
 }
 
 // waitForReplyRoom stops reading requests while the peer is behind in reading replies.
