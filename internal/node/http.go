@@ -10,8 +10,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
+	"github.com/curlew-genomics/cpstore/internal/connlimit"
 	"github.com/curlew-genomics/cpstore/internal/statuspage"
 )
 
@@ -20,7 +20,8 @@ const (
 	// httpWriteTimeout leaves time for a CPU profile.
 	httpWriteTimeout   = 2 * time.Minute
 	httpMaxHeaderBytes = 16 << 10
-	httpMaxConnections = 256
+	// httpMemoryBytes admits up to 2,048 connections. They all count as anonymous.
+	httpMemoryBytes = 64 << 20
 )
 
 // serveHTTP serves the operator's endpoints. Metrics and health checks name no
@@ -49,17 +50,21 @@ func (n *Node) serveHTTP() error {
 
 	server := &http.Server{
 		Handler: routes, ReadTimeout: httpReadTimeout, WriteTimeout: httpWriteTimeout, MaxHeaderBytes: httpMaxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(n.environment.Logger.Handler(), slog.LevelDebug),
+		ErrorLog: slog.NewLogLogger(n.environment.Logger.Handler(), slog.LevelDebug), ConnContext: connlimit.ConnContext,
 	}
 	n.closers = append(n.closers, server.Close)
-	n.runInBackground(func() error { return server.Serve(netutil.LimitListener(listener, httpMaxConnections)) })
+	n.runInBackground(func() error { return server.Serve(listener) })
 	return nil
 }
 
 func (n *Node) listenHTTP(address string) (net.Listener, error) {
 	listener, err := n.environment.Network.Listen(address)
-	if err != nil || n.tlsConfig == nil {
-		return listener, err
+	if err != nil {
+		return nil, err
+	}
+	listener = connlimit.NewListener(listener, connlimit.Limits{MaxAnonymousBytes: httpMemoryBytes})
+	if n.tlsConfig == nil {
+		return listener, nil
 	}
 	return tls.NewListener(listener, n.tlsConfig), nil
 }

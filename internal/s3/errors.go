@@ -69,7 +69,8 @@ func (c *call) reportError(err error) {
 	}
 	header := c.response.Header()
 	for name := range header {
-		if name != requestIDHeader && (name != "Content-Range" || apiError.Code != apierror.InvalidRange) {
+		isRangeOfError := name == "Content-Range" && apiError.Code == apierror.InvalidRange
+		if name != requestIDHeader && name != "Connection" && !isRangeOfError {
 			delete(header, name)
 		}
 	}

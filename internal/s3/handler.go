@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"runtime/debug"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/connlimit"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/internal/s3/apierror"
 	"github.com/curlew-genomics/cpstore/internal/s3/sigv4"
@@ -86,7 +88,7 @@ type call struct {
 	*gateway
 	ctx      context.Context
 	request  *http.Request
-	response http.ResponseWriter
+	response *timedResponse
 	id       string
 
 	bucket, key string
@@ -97,16 +99,25 @@ type call struct {
 	chunkSigner   sigv4.ChunkSigner
 
 	reservations []reservation
+	// hasBodyTimedOut tells a timeout from a disconnect: net/http cancels ctx after either.
+	hasBodyTimedOut bool
 	// status is 0 until the response header is written.
 	status int
 }
 
 func (g *gateway) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
-	c := &call{gateway: g, ctx: request.Context(), request: request, response: response, operation: &unknownOperation,
-		id: strconv.FormatUint(rand.Uint64()|1<<63, 16)}
+	c := &call{
+		gateway: g, ctx: request.Context(), request: request, operation: &unknownOperation,
+		response: &timedResponse{ResponseWriter: response, timeout: writeBlockTimeout},
+		id:       strconv.FormatUint(rand.Uint64()|1<<63, 16),
+	}
+	defer c.logPanic()
 	c.setHeader(requestIDHeader, c.id)
-	if err := c.serve(); err != nil {
+	err := c.serve()
+	if c.hasBodyTimedOut {
+		c.reportError(errBodyTimeout)
+	} else if err != nil {
 		// After an error in mid-body the response is short, so the server closes the connection.
 		isInterrupted := c.status != 0
 		c.reportError(err)
@@ -118,18 +129,60 @@ func (g *gateway) ServeHTTP(response http.ResponseWriter, request *http.Request)
 	g.requestDuration.WithLabelValues(c.operation.name).Observe(time.Since(startTime).Seconds())
 }
 
-func (c *call) serve() error {
-	defer c.activeCount.Add(-1)
-	if c.activeCount.Add(1) > maxActiveRequests {
-		return apierror.SlowDown.Errorf("the gateway has %d requests in progress, which is its limit", maxActiveRequests)
+// logPanic must be deferred. net/http would log a panic at the debug level, like a failed connection.
+func (c *call) logPanic() {
+	value := recover()
+	if value != nil {
+		c.Logger.Error("an S3 handler panicked", "value", value, "stack", string(debug.Stack()))
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// admitRequest authenticates the request. Until it succeeds, the request holds none of the gateway's shared limits.
+func (c *call) admitRequest() error {
+	rawQuery := c.request.URL.RawQuery
+	if strings.Count(rawQuery, "&") >= maxQueryParameters {
+		return apierror.InvalidURI.Errorf("the query string has more than %d parameters", maxQueryParameters)
+	}
+	if countHeaderLines(c.request.Header) > maxHeaderLines {
+		return apierror.InvalidRequest.Errorf("the request has more than %d header lines", maxHeaderLines)
 	}
 	var err error
-	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
+	c.query, err = url.ParseQuery(rawQuery)
+	if err != nil {
 		return apierror.InvalidURI.Errorf("the query string is malformed")
 	}
 	c.parseResource()
 	if err := c.authenticate(); err != nil {
 		return err
+	}
+	if !connlimit.Authenticate(c.ctx) {
+		return apierror.SlowDown.Errorf("the gateway has %d authenticated connections, which is its limit", maxConnections)
+	}
+	return nil
+}
+
+func countHeaderLines(header http.Header) (lineCount int) {
+	for _, values := range header {
+		lineCount += len(values)
+	}
+	return lineCount
+}
+
+func (c *call) serve() error {
+	if err := c.admitRequest(); err != nil {
+		c.prepareClose()
+		return err
+	}
+	c.prepareTransfer()
+	return c.runOperation()
+}
+
+func (c *call) runOperation() error {
+	activeCount := c.activeCount.Add(1)
+	defer c.activeCount.Add(-1)
+	if activeCount > maxActiveRequests {
+		return apierror.SlowDown.Errorf("the gateway has %d requests in progress, which is its limit", maxActiveRequests)
 	}
 	if err := c.selectOperation(); err != nil {
 		return err

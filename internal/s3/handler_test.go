@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"net/http"
 	"net/http/httptest"
 	"testing"
 
@@ -10,12 +9,12 @@ import (
 
 func TestRequestPastLimitGetsSlowDown(t *testing.T) {
 	handler := NewHandler(Options{}).(*gateway)
-	// The request is unsigned, so it is denied once it has been admitted.
-	for activeCount, expectedCode := range map[int64]string{maxActiveRequests - 1: "AccessDenied", maxActiveRequests: "SlowDown"} {
+	// No operation has the request's method, so it is refused once it has been admitted.
+	expectedCodes := map[int64]string{maxActiveRequests - 1: "NotImplemented", maxActiveRequests: "SlowDown"}
+	for activeCount, expectedCode := range expectedCodes {
 		handler.activeCount.Store(activeCount)
-		response := httptest.NewRecorder()
-		handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/runs/key", nil))
-		require.Contains(t, response.Body.String(), "<Code>"+expectedCode+"</Code>")
+		authenticated := &call{gateway: handler, request: httptest.NewRequest("PATCH", "/", nil)}
+		require.Equal(t, expectedCode, convertError(authenticated.runOperation()).Code.Name)
 		require.Equal(t, activeCount, handler.activeCount.Load())
 	}
 }

@@ -14,14 +14,18 @@ const maxActiveRequests = 8192
 
 // Limits of a connection. docs/s3.md states every limit in this file.
 const (
-	// maxConnections exceeds maxActiveRequests, so that an overload is answered with SlowDown, not with a reset.
-	maxConnections    = 2 * maxActiveRequests
-	maxHeaderBytes    = 32 << 10
-	maxHeaderLines    = 300
-	headerTimeout     = 10 * time.Second
-	keepAliveTimeout  = 2 * time.Minute
-	bodyIdleTimeout   = time.Minute
-	writeBlockTimeout = 5 * time.Minute
+	// maxConnections counts those that have carried a signed request. The others share maxAnonymousBytes.
+	maxConnections     = 2 * maxActiveRequests
+	maxAnonymousBytes  = 256 << 20
+	maxQueryParameters = 300
+	maxHeaderBytes     = 32 << 10
+	maxHeaderLines     = 300
+	headerTimeout      = 10 * time.Second
+	keepAliveTimeout   = 2 * time.Minute
+	bodyIdleTimeout    = time.Minute
+	writeBlockTimeout  = 5 * time.Minute
+	// lingerTimeout lets a refused client that is still sending read the response before the connection is reset.
+	lingerTimeout = time.Second
 	// writeBlockBytes is the unit in which a response is sent. Each block
 	// restarts writeBlockTimeout and rechecks the access key.
 	writeBlockBytes = 512 << 10

@@ -83,7 +83,7 @@ func (c *call) completeUpload() error {
 
 func (c *call) getObjectURL() string {
 	scheme := "http://"
-	if c.request.TLS != nil {
+	if isTLS(c.request) {
 		scheme = "https://"
 	}
 	return scheme + c.request.Host + sigv4.EscapePath(c.request.URL.Path)

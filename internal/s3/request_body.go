@@ -5,10 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
-	"errors"
 	"io"
 	"net/http"
-	"os"
 	"strconv"
 	"strings"
 
@@ -29,7 +27,7 @@ func (c *call) openBody(declared checksum, limit sizeLimit) (*content, error) {
 		return nil, apierror.NotImplemented.Errorf("the trailer %.64q is not supported by %s", trailerName, c.operation.name)
 	}
 
-	var source io.Reader = connectionReader{c.request.Body}
+	var source io.Reader = &timedBody{call: c}
 	var decoder *chunked.Reader
 	var declaredSHA256 []byte
 	switch mode {
@@ -106,18 +104,4 @@ func parseContentMD5(header http.Header) ([]byte, error) {
 		return nil, apierror.InvalidDigest.Errorf("Content-MD5 must be the base64 encoding of %d bytes", md5.Size)
 	}
 	return sum, nil
-}
-
-// connectionReader converts the failures of an HTTP body to S3 errors.
-type connectionReader struct{ body io.Reader }
-
-func (r connectionReader) Read(destination []byte) (int, error) {
-	count, err := r.body.Read(destination)
-	switch {
-	case err == nil, errors.Is(err, io.EOF):
-		return count, err
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return count, apierror.RequestTimeout.Errorf("the client sent no data for %s", bodyIdleTimeout)
-	}
-	return count, apierror.IncompleteBody.Errorf("reading the request body: %v", err)
 }
