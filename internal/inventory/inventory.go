@@ -3,10 +3,10 @@
 package inventory
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
-	"path/filepath"
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/config"
@@ -43,18 +43,15 @@ func (i Inventory) Validate() error {
 	if err := i.Settings.ToProto().Validate(); err != nil {
 		return err
 	}
-	owners := map[string]string{}
 	for index, server := range i.Servers {
 		if err := server.Validate(); err != nil {
 			return fmt.Errorf("node %d (%q): %w", index+1, server.Name, err)
 		}
-		for _, resource := range listExclusiveResources(server) {
-			if owner, isTaken := owners[resource]; isTaken {
-				return fmt.Errorf("nodes %q and %q both have %s", owner, server.Name, resource)
-			}
-			owners[resource] = server.Name
-		}
 	}
+	return errors.Join(i.checkConflicts(), i.checkMachineCounts())
+}
+
+func (i Inventory) checkMachineCounts() error {
 	settings := i.Settings
 	if count := i.countMachines(config.RoleMetadata, 0); count < settings.ReplicaCount {
 		return fmt.Errorf("replica_count is %d, but metadata servers are on %d machines", settings.ReplicaCount, count)
@@ -64,15 +61,6 @@ func (i Inventory) Validate() error {
 			settings.DataFragments+settings.ParityFragments, count, settings.MaxFragmentsPerRack)
 	}
 	return nil
-}
-
-// listExclusiveResources describes what no two nodes may share.
-func listExclusiveResources(server config.Server) []string {
-	resources := []string{"the name " + server.Name, "the address " + server.Address}
-	for _, path := range append([]string{server.DataDirectory}, server.Disks...) {
-		resources = append(resources, fmt.Sprintf("the directory %s on %s", filepath.Clean(path), getHost(server.Address)))
-	}
-	return resources
 }
 
 // countMachines counts the machines of a role, at most maxPerRack in each rack if that is positive.
