@@ -20,6 +20,7 @@ const formatVersion = 1
 const (
 	lockName          = "LOCK"
 	formatName        = "FORMAT"
+	formatCopyName    = "FORMAT.copy"
 	checkpointName    = "CHECKPOINT"
 	ballastName       = "BALLAST"
 	indexDirectory    = "index"
@@ -87,7 +88,8 @@ func (s *Store) openDirectory() error {
 	if err != nil {
 		return err
 	}
-	if s.identity, err = parseIdentity(contents, s.options.ClusterID); err != nil {
+	err = s.loadIdentity(contents)
+	if err != nil {
 		return err
 	}
 	for _, name := range []string{segmentsDirectory, deletesDirectory, indexDirectory} {

@@ -16,7 +16,8 @@ func (x *index) assertChangeLocked(c change) {
 	invariants.Assert(!c.next.isPresent() || (c.next.isValid() && c.next.getPosition() >= c.previous.getPosition()),
 		"fragment %s moves from %+v to %+v", c.id, c.previous.location, c.next.location)
 	usage := x.segments[c.previous.segmentID]
-	invariants.Assert(!c.previous.isPresent() || (usage.fragmentCount > 0 && usage.storedBytes >= uint64(c.previous.size)),
+	isCounted := usage.fragmentCount > 0 && usage.storedBytes >= uint64(c.previous.size)
+	invariants.Assert(!c.previous.isPresent() || isCounted,
 		"fragment %s at %+v is missing from its segment's usage %+v", c.id, c.previous.location, usage)
 }
 
@@ -33,7 +34,8 @@ func (x *index) assertCheckpointLocked() {
 	invariants.Assert(sum == x.total, "the segments hold %+v, but the total is %+v", sum, x.total)
 	for id, since := range x.recentUnconfirmed {
 		current, isKnown := x.getLocked(id)
-		invariants.Assert(!since.isPresent() || !isKnown || current.isPresent(), "deleted fragment %s is unconfirmed", id)
+		invariants.Assert(!since.isPresent() || !isKnown || current.isPresent(),
+			"deleted fragment %s is unconfirmed", id)
 		invariants.Assert(since <= x.state.Uptime, "fragment %s has uptime %d, after %d", id, since, x.state.Uptime)
 	}
 }

@@ -79,7 +79,8 @@ func (m *maintainer) listSmallSegmentsLocked() []uint32 {
 	for segmentID, usage := range x.segments {
 		isSmall := usage.fragmentCount > 0 && getOffset(usage.endPage)*mergeCount < m.store.options.SegmentBytes
 		isSealed := segmentID < x.state.Position.getSegmentID()
-		if isSmall && isSealed && time.Since(usage.changedAt) >= compactionDelay && m.rewriteFailedAt[segmentID].IsZero() {
+		isIdle := time.Since(usage.changedAt) >= compactionDelay
+		if isSmall && isSealed && isIdle && m.rewriteFailedAt[segmentID].IsZero() {
 			smallIDs = append(smallIDs, segmentID)
 		}
 	}
@@ -100,7 +101,8 @@ func (m *maintainer) rewriteSegment(sourceID uint32, target *committer) error {
 	}
 	if !s.index.isRemovable(sourceID) {
 		m.rewriteFailedAt[sourceID] = time.Now()
-		s.options.Logger.Warn("cannot rewrite a segment: a fragment is corrupt, or the disk is full", "segment", sourceID)
+		s.options.Logger.Warn("cannot rewrite a segment: a fragment is corrupt, or the disk is full",
+			"segment", sourceID)
 	}
 	return m.reclaimSegment(sourceID)
 }

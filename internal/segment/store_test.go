@@ -54,6 +54,7 @@ func TestOpenRefusesForeignDirectories(t *testing.T) {
 	formatPath := store.joinPath(formatName)
 	editFormat := func(old, replacement string) func(*filesystem.Memory) error {
 		return func(memory *filesystem.Memory) error {
+			require.NoError(t, memory.Remove(store.joinPath(formatCopyName)))
 			contents, err := filesystem.ReadFile(memory, formatPath)
 			return errors.Join(err, filesystem.ReplaceFile(memory, formatPath, []byte(strings.Replace(string(contents), old, replacement, 1))))
 		}

@@ -64,7 +64,7 @@ func (r *round) limitExchange(ctx context.Context) (context.Context, context.Can
 	return context.WithTimeout(ctx, max(getRoundInterval(r.settings), minExchangeTimeout))
 }
 
-// settleFragments acts on the verdicts on ids. It has the attempts of expiredIDs, a subset, aborted if they are pending.
+// settleFragments acts on the verdicts on ids. It proposes to abort the pending ones of expiredIDs, a subset.
 func (r *round) settleFragments(ctx context.Context, ids, expiredIDs []protocol.FragmentID) error {
 	verdicts, err := r.applyVerdicts(ctx, ids)
 	if err != nil {

@@ -25,6 +25,8 @@ type scrubber struct {
 	disk    *disk
 	store   *segment.Store
 	limiter *rate.Limiter
+
+	formatScrubbedAt time.Time
 }
 
 func newScrubber(d *disk, store *segment.Store) *scrubber {
@@ -41,6 +43,7 @@ func (s *scrubber) run(ctx context.Context) {
 			return
 		}
 		settings, cursor := view.Settings(), s.store.GetProgress().ScrubCursor
+		s.scrubFormatIfDue(settings.RepairDelay())
 		if len(cursor) > 0 || s.beginIfDue(scrubPeriodRepairDelays*settings.RepairDelay()) {
 			s.limiter.SetLimit(rate.Limit(settings.ScrubBytesPerSecond))
 			err := s.scrubPage(ctx, record.Id, settings.ShardCount, cursor)
@@ -52,6 +55,17 @@ func (s *scrubber) run(ctx context.Context) {
 			}
 		}
 		_ = async.Sleep(ctx, settings.RepairDelay())
+	}
+}
+
+func (s *scrubber) scrubFormatIfDue(period time.Duration) {
+	if time.Since(s.formatScrubbedAt) < period {
+		return
+	}
+	s.formatScrubbedAt = time.Now()
+	err := s.store.ScrubFormat()
+	if err != nil {
+		s.disk.logger.Warn("cannot scrub the FORMAT file", "error", err)
 	}
 }
 
