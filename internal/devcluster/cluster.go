@@ -118,7 +118,7 @@ func (c *Cluster) start(ctx context.Context, executable string, options Options,
 		return err
 	}
 	if options.Settings != previous.Settings {
-		return c.updateSettings(ctx, nodes.Settings)
+		return c.updateSettings(ctx, previous.Settings, options.Settings)
 	}
 	return nil
 }

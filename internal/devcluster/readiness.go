@@ -109,12 +109,23 @@ func (c *Cluster) probeCluster(ctx context.Context, router *routing.Router) erro
 	return nil
 }
 
-func (c *Cluster) updateSettings(ctx context.Context, settings config.Settings) error {
+// updateSettings stores only the settings that differ from previous, to keep the changes of `cpstore settings`.
+func (c *Cluster) updateSettings(ctx context.Context, previous, next config.Settings) error {
 	router, err := c.ClientConfig.NewRouter(slog.New(slog.DiscardHandler))
 	if err != nil {
 		return err
 	}
 	defer router.Close()
-	_, err = admin.UpdateSettings(ctx, router, settings.CopyTo)
+	previousValues := previous.ToProto().ProtoReflect()
+	nextValues := next.ToProto().ProtoReflect()
+	fields := nextValues.Descriptor().Fields()
+	_, err = admin.UpdateSettings(ctx, router, func(settings *protocol.Settings) {
+		for index := range fields.Len() {
+			field := fields.Get(index)
+			if !nextValues.Get(field).Equal(previousValues.Get(field)) {
+				settings.ProtoReflect().Set(field, nextValues.Get(field))
+			}
+		}
+	})
 	return err
 }

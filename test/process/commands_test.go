@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -177,4 +178,19 @@ func TestBenchWorkloads(t *testing.T) {
 		}
 	}
 	assert.NotContains(t, cluster.RunSuccessfully("bucket", "list"), "bench-")
+}
+
+func TestDevRestartChangesOnlyTheSettingsOfChangedFlags(t *testing.T) {
+	var options devcluster.Options
+	cluster := startCluster(t, func(initial *devcluster.Options) { options = *initial })
+	cluster.RunSuccessfully("settings", "--repair-delay", "1h")
+	cluster.Stop()
+
+	options.Settings.StageTimeout.Duration = 2 * time.Minute
+	restarted, err := devcluster.Start(t.Context(), testcluster.Executable, cluster.Directory, options)
+	require.NoError(t, err)
+	defer restarted.Stop()
+	settings := decodeLastLine[map[string]any](t, cluster.RunSuccessfully("settings", "--json"))
+	assert.Equal(t, "2m0s", settings["stage_timeout"])
+	assert.Equal(t, "1h0m0s", settings["repair_delay"])
 }
