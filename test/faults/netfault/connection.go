@@ -17,11 +17,12 @@ const windowBytes = 1 << 20
 // connection allows one Read and one Write at a time.
 type connection struct {
 	net.Conn
-	links      *Links
-	address    string
-	duplicator duplicator
-	closed     chan struct{}
-	dequeued   chan struct{}
+	links       *Links
+	address     string
+	duplicator  duplicator
+	batchFilter batchFilter
+	closed      chan struct{}
+	dequeued    chan struct{}
 
 	mutex sync.Mutex
 	// While queue is not empty, a goroutine delivers it and owns the closing of Conn.
@@ -51,9 +52,18 @@ func (c *connection) Read(data []byte) (int, error) {
 
 func (c *connection) Write(data []byte) (int, error) {
 	rule := c.links.rules.Load().byAddress[c.address]
+	if rule.SendLossProbability > 0 && rand.Float64() < rule.SendLossProbability {
+		// The write succeeds, as one into a socket buffer does.
+		c.Close()
+		return len(data), nil
+	}
 	sent := data
 	if duplicates := c.duplicator.observeSent(data, rule); len(duplicates) > 0 {
 		sent = slices.Concat(data, duplicates)
+	}
+	sent = c.filterSent(sent, rule.Batches)
+	if len(sent) == 0 {
+		return len(data), nil
 	}
 	c.mutex.Lock()
 	for c.queuedBytes >= windowBytes && !c.isClosed {
@@ -71,7 +81,10 @@ func (c *connection) Write(data []byte) (int, error) {
 	if len(c.queue) == 0 && !rule.IsSendBlocked && rule.SendDelay == 0 {
 		c.mutex.Unlock()
 		count, err := c.Conn.Write(sent)
-		return min(count, len(data)), err
+		if err != nil {
+			return min(count, len(data)), err
+		}
+		return len(data), nil
 	}
 	defer c.mutex.Unlock()
 	c.queue, c.queuedBytes = append(c.queue, segment{slices.Clone(sent), time.Now().Add(rule.SendDelay)}), c.queuedBytes+len(sent)

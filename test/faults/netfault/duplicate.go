@@ -15,6 +15,9 @@ const (
 	handshakeHeaderBytes  = 8
 	handshakeMessageCount = 2
 	frameHeaderBytes      = 20
+	methodOffset          = 2
+	messageLengthOffset   = 4
+	payloadLengthOffset   = 8
 	callIDOffset          = 12
 	kindRequest           = 1
 	kindOneWay            = 2
@@ -23,6 +26,12 @@ const (
 )
 
 const maxHeldDuplicateCount = 256
+
+// getBodyBytes returns the length of the message and the payload that follow a frame's header.
+func getBodyBytes(header []byte) int {
+	messageBytes := binary.BigEndian.Uint32(header[messageLengthOffset:])
+	return int(messageBytes) + int(binary.BigEndian.Uint32(header[payloadLengthOffset:]))
+}
 
 // frameScanner finds the frames in one direction of a connection.
 type frameScanner struct {
@@ -56,7 +65,7 @@ func (s *frameScanner) scan(data []byte, onHeader, onBody func([]byte)) {
 			s.handshakeCount++
 			s.isForeign, s.remainingBytes = string(s.header[:4]) != handshakeMagic, int(binary.BigEndian.Uint16(s.header[6:]))
 		} else {
-			s.remainingBytes = int(binary.BigEndian.Uint32(s.header[4:])) + int(binary.BigEndian.Uint32(s.header[8:]))
+			s.remainingBytes = getBodyBytes(s.header)
 			onHeader(s.header)
 		}
 		s.header = s.header[:0]

@@ -1,5 +1,5 @@
-// Package netfault injects faults into the connections that a process dials. Its
-// faults are those of TCP: a connection delivers its bytes in order, late or not at all.
+// Package netfault injects faults into the connections that a process dials. Most are those of
+// TCP: a connection delivers its bytes in order, late or not at all. Raft batches are also dropped and reordered.
 package netfault
 
 import (
@@ -20,10 +20,14 @@ type Rule struct {
 	SendDelay time.Duration `json:",omitempty"`
 	// LossProbability is the chance that received bytes are dropped, which breaks the connection.
 	LossProbability float64 `json:",omitempty"`
+	// SendLossProbability is the same for sent bytes.
+	SendLossProbability float64 `json:",omitempty"`
 	// DuplicateProbability is the chance that a request is sent again, up to MaxDuplicateDelay later.
 	// It has no effect on TLS and HTTP connections.
 	DuplicateProbability float64       `json:",omitempty"`
 	MaxDuplicateDelay    time.Duration `json:",omitempty"`
+
+	Batches BatchRule `json:",omitzero"`
 }
 
 // ruleSet is immutable. replaced is closed when another takes its place.
@@ -33,11 +37,15 @@ type ruleSet struct {
 }
 
 // Links holds the rules of one process.
-type Links struct{ rules atomic.Pointer[ruleSet] }
+type Links struct {
+	rules   atomic.Pointer[ruleSet]
+	outages *stepOutages
+}
 
-// NewLinks returns links without faults.
-func NewLinks() *Links {
-	links := new(Links)
+// NewLinks returns links without faults. While a rule has a StepOutageProbability, onStep
+// receives the name of each step of a configuration change that the process starts to replicate.
+func NewLinks(onStep func(name string)) *Links {
+	links := &Links{outages: newStepOutages(onStep)}
 	links.SetRules(nil)
 	return links
 }

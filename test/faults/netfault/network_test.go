@@ -28,11 +28,12 @@ func TestRulesAffectCalls(t *testing.T) {
 		"long delay":      {Rule{SendDelay: 2 * time.Minute}, 0, 1, false},
 		"short delay":     {Rule{SendDelay: time.Millisecond}, 1, 1, true},
 		"lost reply":      {Rule{LossProbability: 1}, 1, 1, false},
+		"lost request":    {Rule{SendLossProbability: 1}, 0, 0, false},
 		"duplicate":       {Rule{DuplicateProbability: 1}, 1, 2, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				network, links := simnet.New(), NewLinks()
+				network, links := simnet.New(), NewLinks(nil)
 				server := rpc.NewServer(rpc.ServerOptions{GetSecrets: func(context.Context, string) ([]string, error) { return []string{"secret"}, nil }})
 				defer server.Close()
 				var handledCount atomic.Int64

@@ -1,0 +1,165 @@
+package netfault
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A brief outage ends before any election timeout. A long one outlasts most of them.
+	maxBriefOutage = 150 * time.Millisecond
+	minLongOutage  = 2 * time.Second
+	// MaxStepOutage bounds an outage that a step of a configuration change starts.
+	MaxStepOutage = 6 * time.Second
+
+	// allGroups is the group ID of a link-wide outage.
+	allGroups = math.MaxUint64
+)
+
+// phase is the point in a step's replication to one peer at which an outage starts.
+type phase int
+
+const (
+	// The peer does not receive the entry.
+	phaseBeforeEntry phase = iota
+	// The message with the entry is the last that the peer receives.
+	phaseAfterEntry
+	// The peer receives later entries too, but does not learn that the step is committed.
+	phaseBeforeCommit
+	// The message that commits the step is the last that the peer receives.
+	phaseAfterCommit
+)
+
+// weightedPhases repeats a phase to raise its probability.
+var weightedPhases = []phase{
+	phaseBeforeEntry, phaseBeforeEntry, phaseBeforeEntry, phaseBeforeEntry,
+	phaseAfterEntry, phaseAfterEntry, phaseAfterEntry,
+	phaseBeforeCommit, phaseBeforeCommit,
+	phaseAfterCommit,
+}
+
+// outage is a period in which a process's messages to one peer are dropped.
+type outage struct {
+	stepIndex uint64
+	phase     phase
+	duration  time.Duration
+	// dropsOnlyEntries lets heartbeats and votes pass, as a path that loses large packets does.
+	dropsOnlyEntries bool
+	// endTime is zero until the outage starts.
+	endTime time.Time
+}
+
+func (o outage) isStartedBy(message raftMessage) bool {
+	if o.phase == phaseBeforeCommit || o.phase == phaseAfterCommit {
+		return message.commitIndex >= o.stepIndex
+	}
+	return slices.ContainsFunc(message.steps, func(sent step) bool { return sent.index == o.stepIndex })
+}
+
+func (o outage) isDropping(hasEntries bool) bool {
+	return time.Now().Before(o.endTime) && (hasEntries || !o.dropsOnlyEntries)
+}
+
+// groupLink is the direction from this process to one peer, for one group or for allGroups.
+type groupLink struct {
+	address string
+	groupID uint64
+}
+
+// stepOutages aims faults at the configuration changes that this process leads. For each step and each
+// peer it draws whether an outage starts, and in which phase. The outages of one step last equally long,
+// so together they form a random partition. It runs in the sender because steps are milliseconds apart.
+type stepOutages struct {
+	onStep func(name string)
+
+	mutex sync.Mutex
+	// lastSteps holds the index and the outage duration of each group's newest step.
+	lastSteps map[uint64]outage
+	// drawnIndexes holds the newest step for which a link has had its draw.
+	drawnIndexes map[groupLink]uint64
+	pending      map[groupLink][]outage
+	started      map[groupLink]outage
+}
+
+func newStepOutages(onStep func(name string)) *stepOutages {
+	return &stepOutages{
+		onStep:       onStep,
+		lastSteps:    map[uint64]outage{},
+		drawnIndexes: map[groupLink]uint64{},
+		pending:      map[groupLink][]outage{},
+		started:      map[groupLink]outage{},
+	}
+}
+
+// filterBatch returns the part of batch that reaches address, or nil if the whole batch is dropped.
+func (s *stepOutages) filterBatch(address string, batch []byte, rule BatchRule) []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isLinkDown := s.started[groupLink{address, allGroups}].isDropping(false)
+	if batch[batchKindOffset] == batchKindMessages {
+		delivered := slices.DeleteFunc(splitBatch(batch), func(message raftMessage) bool {
+			link := groupLink{address, message.groupID}
+			for _, sent := range message.steps {
+				s.drawOutageLocked(link, sent, rule)
+			}
+			return !s.admitMessageLocked(link, message, rule)
+		})
+		batch = rebuildBatch(batch, delivered)
+	}
+	if isLinkDown {
+		return nil
+	}
+	return batch
+}
+
+// drawOutageLocked has no effect if the step has been sent on link before.
+func (s *stepOutages) drawOutageLocked(link groupLink, sent step, rule BatchRule) {
+	if sent.index > s.lastSteps[link.groupID].stepIndex {
+		duration := rand.N(maxBriefOutage)
+		if rand.IntN(2) == 0 {
+			duration = minLongOutage + rand.N(MaxStepOutage-minLongOutage)
+		}
+		s.lastSteps[link.groupID] = outage{stepIndex: sent.index, duration: duration}
+		s.onStep(sent.name)
+	}
+	if sent.index <= s.drawnIndexes[link] {
+		return
+	}
+	s.drawnIndexes[link] = sent.index
+	if rand.Float64() < rule.StepOutageProbability {
+		s.pending[link] = append(s.pending[link], outage{
+			stepIndex:        sent.index,
+			phase:            weightedPhases[rand.IntN(len(weightedPhases))],
+			duration:         s.lastSteps[link.groupID].duration,
+			dropsOnlyEntries: rand.IntN(4) == 0,
+		})
+	}
+}
+
+// admitMessageLocked reports whether message is delivered, and starts the outages that await it.
+func (s *stepOutages) admitMessageLocked(link groupLink, message raftMessage, rule BatchRule) bool {
+	scope := link
+	if rule.IsOutageLinkWide {
+		scope.groupID = allGroups
+	}
+	hasEntries := message.entryCount > 0
+	if s.started[scope].isDropping(hasEntries) {
+		return false
+	}
+	isDelivered := true
+	s.pending[link] = slices.DeleteFunc(s.pending[link], func(awaiting outage) bool {
+		if !isDelivered || !awaiting.isStartedBy(message) {
+			return false
+		}
+		awaiting.endTime = time.Now().Add(awaiting.duration)
+		s.started[scope] = awaiting
+		if awaiting.phase == phaseBeforeEntry || awaiting.phase == phaseBeforeCommit {
+			isDelivered = !awaiting.isDropping(hasEntries)
+		}
+		return true
+	})
+	return isDelivered
+}
