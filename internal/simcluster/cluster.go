@@ -58,7 +58,8 @@ type Cluster struct {
 
 	mutex       sync.Mutex
 	inventory   inventory.Inventory
-	nodes       []*Node
+	nodes       []*Node        // in the order of inventory.Servers
+	addedCounts map[string]int // by role, removed servers included
 	adminConfig config.Client
 	adminRouter *routing.Router
 }
@@ -72,6 +73,7 @@ func Start(t testing.TB, configure func(*Options)) *Cluster {
 		configure(&options)
 	}
 	c := &Cluster{Network: simnet.New(), t: t, options: options, inventory: inventory.Inventory{TLS: &options.TLS, Settings: options.Settings}}
+	c.addedCounts = map[string]int{}
 	for _, role := range slices.Concat(
 		slices.Repeat([]string{config.RoleMetadata}, options.MetadataCount),
 		slices.Repeat([]string{config.RoleStorage}, options.StorageCount),
@@ -90,7 +92,10 @@ func Start(t testing.TB, configure func(*Options)) *Cluster {
 			simulated.Kill()
 		}
 	})
-	c.startNewNodes()
+	c.applyInventory()
+	for _, simulated := range c.nodes {
+		require.NoError(t, simulated.Start())
+	}
 	c.adminRouter = c.NewRouter("admin")
 	c.WaitUntilReady()
 	return c
@@ -98,21 +103,35 @@ func Start(t testing.TB, configure func(*Options)) *Cluster {
 
 // AddNode adds a server to the inventory and starts it, without waiting for it to join.
 func (c *Cluster) AddNode(role string) *Node {
+	added := c.AddStoppedNode(role)
+	require.NoError(c.t, added.Start())
+	return added
+}
+
+// AddStoppedNode adds a server to the inventory without starting it.
+func (c *Cluster) AddStoppedNode(role string) *Node {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.addServer(role)
-	c.startNewNodes()
+	c.applyInventory()
 	return c.nodes[len(c.nodes)-1]
 }
 
+// RemoveNode kills a server and removes it from the inventory, as an operator does after its drain.
+func (c *Cluster) RemoveNode(name string) {
+	removed := c.GetNode(name)
+	removed.Kill()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := slices.Index(c.nodes, removed)
+	c.nodes = slices.Delete(c.nodes, index, index+1)
+	c.inventory.Servers = slices.Delete(c.inventory.Servers, index, index+1)
+	c.applyInventory()
+}
+
 func (c *Cluster) addServer(role string) {
-	number := 1
-	for _, server := range c.inventory.Servers {
-		if server.Role == role {
-			number++
-		}
-	}
-	name := fmt.Sprintf("%s-%d", role, number)
+	c.addedCounts[role]++
+	name := fmt.Sprintf("%s-%d", role, c.addedCounts[role])
 	server := config.Server{Name: name, Role: role, Address: name + ":7400", DataDirectory: DataDirectory, CacheSize: 8 << 20}
 	if c.options.ConfigureServer != nil {
 		c.options.ConfigureServer(&server)
@@ -120,15 +139,19 @@ func (c *Cluster) addServer(role string) {
 	c.inventory.Servers = append(c.inventory.Servers, server)
 }
 
-func (c *Cluster) startNewNodes() {
+// applyInventory creates a stopped node for each new server, and gives the
+// others the present metadata addresses. It must not overlap a Node.Start.
+func (c *Cluster) applyInventory() {
 	require.NoError(c.t, c.inventory.Validate())
 	deployment, err := inventory.Generate(c.inventory, c.secrets)
 	require.NoError(c.t, err)
 	c.adminConfig = deployment.Client
+	for _, simulated := range c.nodes {
+		simulated.Config.MetadataAddresses = deployment.Client.MetadataAddresses
+	}
 	for _, nodeConfig := range deployment.Nodes[len(c.nodes):] {
 		simulated := &Node{Config: nodeConfig, cluster: c, fileSystem: cmp.Or(c.options.FileSystems[nodeConfig.Name], filesystem.NewMemory())}
 		c.nodes = append(c.nodes, simulated)
-		require.NoError(c.t, simulated.Start())
 	}
 }
 

@@ -29,6 +29,14 @@ var plansByKind = map[string]func(*fault){
 	"duplicate":           (*fault).planDuplicates,
 	"lost-replies":        (*fault).planLostReplies,
 	"stale-map":           (*fault).planStaleMap,
+	"lost-requests":       (*fault).planLostRequests,
+	"lost-batches":        (*fault).planLostBatches,
+	"replica-move":        func(f *fault) { f.planReplicaMoves(false) },
+	"replica-move-loss":   func(f *fault) { f.planReplicaMoves(true) },
+	"storage-change":      (*fault).planStorageChange,
+	"rack-outage":         (*fault).planRackOutage,
+	"rack-loss":           (*fault).planRackLoss,
+	"unmounted-disk":      (*fault).planUnmountedDisk,
 	"clock":               (*fault).planClockJump,
 	"empty-disk":          func(f *fault) { f.planDiskSwap(f.pickDiskRole(), false) },
 	"old-disk":            func(f *fault) { f.planDiskSwap(f.pickDiskRole(), true) },
@@ -150,9 +158,7 @@ func (f *fault) planLeaderIsolation() {
 // planLinkRule changes the connections from and to the targets.
 func (f *fault) planLinkRule(modify func(*netfault.Rule)) {
 	targets := f.pickTargets(allRoles...)
-	f.inject = func() error {
-		return errors.Join(f.addLinkRules(targets, f.hosts, modify), f.addLinkRules(f.listOthers(targets), targets, modify))
-	}
+	f.inject = func() error { return f.addTwoWayRules(targets, f.hosts, modify) }
 }
 
 func (f *fault) planDelay() {
@@ -163,6 +169,11 @@ func (f *fault) planDelay() {
 func (f *fault) planLostReplies() {
 	probability := pickElement(f.random, 0.002, 0.02, 0.2)
 	f.planLinkRule(func(rule *netfault.Rule) { rule.LossProbability = probability })
+}
+
+func (f *fault) planLostRequests() {
+	probability := pickElement(f.random, 0.002, 0.02, 0.2)
+	f.planLinkRule(func(rule *netfault.Rule) { rule.SendLossProbability = probability })
 }
 
 func (f *fault) planDuplicates() {
@@ -194,7 +205,8 @@ func (f *fault) planDiskSwap(role string, isRollback bool) *host {
 	if target == nil {
 		return nil
 	}
-	swapDisk := target.machine.emptyDisk
+	emptiedPath := f.pickDirectory(target)
+	swapDisk := func() error { return target.emptyDirectory(emptiedPath) }
 	if isRollback {
 		swapDisk, f.delay, f.duration = target.machine.restoreDisk, f.duration, f.delay
 		f.prepare = func() error {
@@ -240,6 +252,7 @@ func (f *fault) planDrain() {
 	if target == nil {
 		return
 	}
+	drainedPath := pickElement(f.random, target.GetDiskPaths()...)
 	f.inject = func() error {
 		ctx, cancel := context.WithTimeout(context.Background(), f.duration)
 		defer cancel()
@@ -248,7 +261,7 @@ func (f *fault) planDrain() {
 			return nil // Another fault may keep the control group from answering.
 		}
 		for _, disk := range view.Disks() {
-			if view.Node(disk.NodeId).GetName() == target.Name {
+			if view.Node(disk.NodeId).GetName() == target.Name && disk.Path == drainedPath {
 				_ = admin.DrainDisk(ctx, f.router, disk.Id) // As above, or the disk has been removed.
 			}
 		}
@@ -263,7 +276,7 @@ func (f *fault) planFlippedBits() {
 	}
 	f.inject = func() error {
 		return target.runExclusively(func() error {
-			diskfault.FlipBits(target.machine.getFileSystem(), target.DataDirectory, f.random, bytesPerFlip, 5000)
+			diskfault.FlipBits(target.machine.getFileSystem(), f.pickDirectory(target), f.random, bytesPerFlip, 5000)
 			return nil
 		})
 	}
@@ -278,6 +291,10 @@ func (f *fault) planBadWrites(change func(*rules)) {
 // planDiskErrors restarts the servers afterwards, as an operator would: they may exit, or take the disk offline.
 func (f *fault) planDiskErrors(change func(*rules)) {
 	targets, isPowerCut := f.pickTargets(diskRoles...), f.random.IntN(2) == 0
+	var errorDirectory string
+	if len(targets) == 1 {
+		errorDirectory = f.pickDirectory(targets[0])
+	}
 	f.inject = func() error {
 		f.markImpaired(targets...)
 		for _, target := range targets {
@@ -291,7 +308,10 @@ func (f *fault) planDiskErrors(change func(*rules)) {
 				}, target.stopServer, target.tryStart)
 			})
 		}
-		return f.addRules(targets, change)
+		return f.addRules(targets, func(changed *rules) {
+			change(changed)
+			changed.Disk.ErrorDirectory = errorDirectory
+		})
 	}
 }
 

@@ -88,7 +88,7 @@ func (r *run) watchProgress(ctx context.Context, maxStall time.Duration) {
 		}
 		report := r.workload.GetReport()
 		r.logger.Info("progress", "call_count", report.CallCount, "checked_count", report.CheckedCount)
-		r.faultCounts["kill-client"]++
+		r.countFault("kill-client")
 		if err := r.workload.KillClient(tickCount / ticksPerKill % clientCount); err != nil {
 			r.workload.AddViolation(history.Contract, "replace a client: %v", err)
 		}

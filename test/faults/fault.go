@@ -61,38 +61,6 @@ func (f *fault) pickDiskRole() string {
 	return pickElement(f.random, config.RoleStorage, config.RoleStorage, config.RoleMetadata)
 }
 
-// pickDamageTarget chooses a server that may lose durable data, or returns nil. The promises cover
-// m storage servers and a minority of each group, until the cluster has healed.
-func (f *fault) pickDamageTarget(role string, isCorrupting bool) *host {
-	limit := int(f.cluster.settings.ParityFragments)
-	if role == config.RoleMetadata {
-		limit = int(f.cluster.settings.ReplicaCount / 2)
-	}
-	candidates := f.listHosts(role)
-	if damaged := filterDamagedHosts(candidates); len(damaged) >= limit {
-		candidates = damaged
-	}
-	candidates = slices.DeleteFunc(candidates, func(candidate *host) bool { return slices.Contains(f.roundDamageTargets, candidate) })
-	if len(candidates) == 0 {
-		return nil
-	}
-	target := pickElement(f.random, candidates...)
-	target.updateState(func() { target.damageTime, target.isCorrupted = time.Now(), target.isCorrupted || isCorrupting })
-	f.addUndo(func() error {
-		target.updateState(func() { target.damageTime = time.Now() })
-		return nil
-	})
-	f.targets, f.roundDamageTargets = append(f.targets, target), append(f.roundDamageTargets, target)
-	return target
-}
-
-func filterDamagedHosts(hosts []*host) []*host {
-	return slices.DeleteFunc(slices.Clone(hosts), func(listed *host) bool {
-		damageTime, _ := listed.getDamage()
-		return damageTime.IsZero()
-	})
-}
-
 // markImpaired excuses the reads that need the hosts until the fault is undone.
 func (f *fault) markImpaired(hosts ...*host) {
 	for _, impaired := range hosts {
@@ -125,6 +93,12 @@ func (f *fault) addLinkRules(dialers, listeners []*host, modify func(*netfault.R
 			changed.modifyLink(listener.Address, modify)
 		}
 	})
+}
+
+// addTwoWayRules changes each connection between one of targets and one of peers once. The lists may overlap.
+func (f *fault) addTwoWayRules(targets, peers []*host, modify func(*netfault.Rule)) error {
+	others := filterHosts(peers, func(peer *host) bool { return !slices.Contains(targets, peer) })
+	return errors.Join(f.addLinkRules(targets, peers, modify), f.addLinkRules(others, targets, modify))
 }
 
 // stopServers stops the hosts in parallel, and starts them when the fault is undone.

@@ -21,6 +21,7 @@ var (
 	firstSeed       = flag.Uint64("first-seed", 0, "first seed of the simulated runs")
 	seedCount       = flag.Uint64("seed-count", 3, "number of simulated runs")
 	faultDuration   = flag.Duration("duration", 11*time.Minute, "simulated time under faults")
+	shardCount      = flag.Uint("shards", 0, "number of shards; by default that of the seed's topology")
 	faultKinds      = flag.String("faults", "", "comma-separated kinds of fault; all by default")
 	outputDirectory = flag.String("output-dir", "", "directory for each simulated run's report, and the histories that have a violation")
 )
@@ -38,7 +39,7 @@ func TestMain(m *testing.M) {
 
 func newOptions(t *testing.T, seed uint64) Options {
 	return Options{
-		Seed: seed, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Seed: seed, ShardCount: uint32(*shardCount), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		FaultKinds: strings.FieldsFunc(*faultKinds, func(character rune) bool { return character == ',' }),
 	}
 }
@@ -71,7 +72,7 @@ func runSimulation(t *testing.T, seed uint64) {
 		options.Directory = filepath.Join(*outputDirectory, fmt.Sprintf("simulated-%d", seed))
 		require.NoError(t, os.MkdirAll(options.Directory, 0o700))
 	}
-	report, err := runWithFaults(t.Context(), startSimulatedCluster(t, getTopology(seed)), options, 30*time.Second)
+	report, err := runWithFaults(t.Context(), startSimulatedCluster(t, options.getTopology()), options, 30*time.Second)
 	require.NoError(t, err)
 	if options.Directory != "" {
 		encoded, err := json.Marshal(report)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
 	"github.com/curlew-genomics/cpstore/test/faults/netfault"
 )
 
@@ -23,6 +24,10 @@ type host struct {
 	// a mutex, it lets simulated time pass while a goroutine waits.
 	turn    chan struct{}
 	changes []*func(*rules)
+	// isLost keeps the server down until its round has recovered. During a round, turn guards it.
+	isLost bool
+	// isDraining is set when a round that drains the server is planned.
+	isDraining bool
 
 	mutex sync.Mutex
 	// impairmentCount counts the faults that may keep readers from the host's fragments.
@@ -83,9 +88,26 @@ func (h *host) stopServer() error {
 
 // tryStart starts the server. A fault may defeat that, so superviseServers repeats it and evaluates the failure.
 func (h *host) tryStart() error {
-	_ = h.machine.start()
+	if !h.isLost {
+		_ = h.machine.start()
+	}
 	return nil
 }
+
+// emptyDirectory replaces a directory of the stopped server with an empty one.
+func (h *host) emptyDirectory(path string) error {
+	fileSystem := h.machine.getFileSystem()
+	if err := fileSystem.RemoveAll(path); err != nil {
+		return err
+	}
+	if err := filesystem.CreateDirectory(fileSystem, path); err != nil {
+		return err
+	}
+	return createDirectories(fileSystem, h.Server)
+}
+
+// emptyDisks erases everything that the stopped server has stored.
+func (h *host) emptyDisks() error { return h.emptyDirectory(getRootDirectory(h.Server)) }
 
 func (h *host) updateState(update func()) {
 	h.mutex.Lock()
@@ -102,8 +124,16 @@ func (h *host) wasImpairedSince(start time.Time) bool {
 	return h.impairmentCount > 0 || !h.damageTime.IsZero() || h.impairmentEnd.Add(reconnectTime).After(start)
 }
 
-func (h *host) getDamage() (damageTime time.Time, isCorrupted bool) {
+func (h *host) isDamaged() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.damageTime, h.isCorrupted
+	return !h.damageTime.IsZero()
+}
+
+func (h *host) markHealed() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.damageTime = time.Time{}
+	h.isCorrupted = false
+	h.impairmentEnd = time.Now()
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
@@ -16,42 +17,17 @@ import (
 	"github.com/curlew-genomics/cpstore/test/history"
 )
 
-const (
-	gatewayCount = 2
-	clientCount  = 4
-	// maxIdleBytes is what a storage server without fragments may occupy.
-	maxIdleBytes = 16 << 20
-)
-
-// topology is the shape of a cluster.
-type topology struct {
-	metadataCount, storageCount                  int
-	replicaCount, dataFragments, parityFragments uint32
-	isTLS                                        bool
-}
-
-// getTopology gives consecutive seeds different shapes.
-func getTopology(seed uint64) topology {
-	return []topology{
-		{3, 8, 3, 4, 2, false}, {3, 6, 3, 2, 2, false}, {4, 8, 3, 4, 2, false}, {3, 8, 3, 4, 2, true}, {5, 7, 5, 2, 3, false}, {3, 5, 3, 2, 1, false},
-	}[seed%6]
-}
-
-func (t topology) applyTo(settings *config.Settings) {
-	settings.ReplicaCount, settings.DataFragments, settings.ParityFragments = t.replicaCount, t.dataFragments, t.parityFragments
-}
-
-func (t topology) String() string {
-	return fmt.Sprintf("%d metadata servers, %d replicas, %d storage servers, %d+%d, TLS %t",
-		t.metadataCount, t.replicaCount, t.storageCount, t.dataFragments, t.parityFragments, t.isTLS)
-}
+// maxIdleBytes is what a storage server without fragments may occupy.
+const maxIdleBytes = 16 << 20
 
 // Options describes a run in which the harness injects the faults.
 type Options struct {
 	// Seed selects the topology, the faults and the calls, but not their interleaving.
 	Seed     uint64
 	Duration time.Duration
-	// FaultKinds defaults to all.
+	// ShardCount, if positive, replaces that of the topology.
+	ShardCount uint32
+	// FaultKinds defaults to all. Repeating a kind raises its probability.
 	FaultKinds  []string
 	WorkerCount int
 	ThinkTime   time.Duration
@@ -73,7 +49,7 @@ func RunLocal(ctx context.Context, options LocalOptions) (Report, error) {
 	if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 { // Starting the cluster reports other errors.
 		return Report{}, fmt.Errorf("directory %s is not empty", options.Directory)
 	}
-	started, stop, err := startProcessCluster(ctx, options, getTopology(options.Seed))
+	started, stop, err := startProcessCluster(ctx, options)
 	if err != nil {
 		return Report{}, err
 	}
@@ -91,7 +67,7 @@ func runWithFaults(ctx context.Context, target cluster, options Options, maxShor
 		cluster: target, random: rand.New(rand.NewPCG(options.Seed, 0)), kinds: options.FaultKinds, maxShortDuration: maxShortDuration,
 	}
 	if len(n.kinds) == 0 {
-		n.kinds = ListFaultKinds()
+		n.kinds = listDefaultKinds()
 	}
 	for _, kind := range n.kinds {
 		if plansByKind[kind] == nil {
@@ -103,6 +79,11 @@ func runWithFaults(ctx context.Context, target cluster, options Options, maxShor
 		return Report{}, err
 	}
 	defer n.router.Close()
+	n.prober, err = startProber(ctx, n.run, target.newClientConfig("admin"))
+	if err != nil {
+		return Report{}, err
+	}
+	defer n.prober.store.Close()
 	if err := n.startWorkload(options); err != nil {
 		return Report{}, err
 	}
@@ -110,8 +91,13 @@ func runWithFaults(ctx context.Context, target cluster, options Options, maxShor
 	time.Sleep(maxShortDuration / 2)
 	n.injectFaults(ctx, options.Duration)
 	n.finishRun()
+	for _, server := range slices.Concat(n.listServers(), n.removedHosts) {
+		for _, name := range server.machine.listSteps() {
+			n.countAction("step " + name + " under outages")
+		}
+	}
 	report := n.buildReport(options.Seed)
-	report.Topology = getTopology(options.Seed).String()
+	report.Topology = target.shape.String()
 	return report, ctx.Err()
 }
 
@@ -125,7 +111,7 @@ func (n *nemesis) startWorkload(options Options) (err error) {
 	}
 	injectors := map[string]*injector{}
 	for _, name := range listClientNames(clientCount) {
-		injectors[name] = newInjector()
+		injectors[name] = newInjector(nil)
 		n.hosts = append(n.hosts, newHost(config.Server{Name: name, Role: roleClient}, nil, injectors[name].setRules))
 	}
 	n.workload, err = workload.Start(workload.Options{
@@ -146,6 +132,7 @@ func (n *nemesis) finishRun() {
 	n.workload.Stop()
 	waitForOrphans := n.watchOrphans()
 	n.superviseServers()
+	n.waitUntil(history.Progress, recoveryTimeout, n.prober.deleteKeys)
 	// The objects must be readable without waiting for repair.
 	objectCount := n.workload.VerifyObjects()
 	n.waitUntilHealthy(n.operateCluster)

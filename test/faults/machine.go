@@ -29,17 +29,23 @@ type machine interface {
 	setPaused(isPaused bool)
 	// getExit returns why the server has stopped by itself, or nil.
 	getExit() error
-	// These three require a stopped server.
+	// These two require a stopped server.
 	saveDisk() error
 	restoreDisk() error
-	emptyDisk() error
 	getFileSystem() filesystem.FS
 	measureBytes() (int64, error)
+	// listSteps returns the names that netfault.NewLinks has reported in all runs of the server. It may overlap any call.
+	listSteps() []string
 }
 
 // cluster is what the harness needs of a running cluster.
 type cluster struct {
+	shape topology
+	// machines holds the initial servers.
 	machines []machine
+	// These two change the inventory and every configuration. The server is stopped in both cases.
+	addMachine    func(role string) (machine, error)
+	removeMachine func(name string) error
 	// newClientConfig returns an administrator's configuration for a client on the named host.
 	newClientConfig func(host string) client.Config
 	getNetwork      func(host string) rpc.Network
@@ -66,7 +72,10 @@ type injector struct {
 	clockOffset atomic.Int64
 }
 
-func newInjector() *injector { return &injector{links: netfault.NewLinks(), disk: diskfault.NewDisk()} }
+// newInjector passes onStep to netfault.NewLinks. It may be nil for a client.
+func newInjector(onStep func(name string)) *injector {
+	return &injector{links: netfault.NewLinks(onStep), disk: diskfault.NewDisk()}
+}
 
 func (i *injector) setRules(next rules) error {
 	i.links.SetRules(next.Links)

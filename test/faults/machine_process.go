@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,11 +14,9 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/devcluster"
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 // errCrashed marks an exit that no disk fault excuses.
@@ -27,47 +24,15 @@ var errCrashed = errors.New("crashed")
 
 // processMachine is a process that runs RunNode.
 type processMachine struct {
-	cluster   *devcluster.Cluster
+	cluster *devcluster.Cluster
+	server  config.Server
+	// node.Process is nil before the first start.
 	node      *devcluster.Node
 	control   control
 	isStopped bool
 }
 
-// startProcessCluster runs each node as a child of this executable, which must pass `node --config FILE` to RunNode.
-func startProcessCluster(ctx context.Context, options LocalOptions, shape topology) (started cluster, stop func(), err error) {
-	executable, err := os.Executable()
-	if err != nil {
-		return cluster{}, nil, err
-	}
-	devOptions := devcluster.NewOptions()
-	devOptions.BasePort, devOptions.TLS = options.BasePort, shape.isTLS
-	devOptions.MetadataNodeCount, devOptions.StorageNodeCount, devOptions.GatewayCount = shape.metadataCount, shape.storageCount, gatewayCount
-	settings := &devOptions.Settings
-	shape.applyTo(settings)
-	settings.ShardCount = 6
-	settings.ReadLease.Duration, settings.StageTimeout.Duration, settings.RepairDelay.Duration = options.Lease, options.Lease, 2*options.Lease
-	// Two seeds in five run long enough to cross the ID horizon.
-	if options.Seed%5 >= 3 {
-		settings.WriteIDRetention.Duration = 24 * options.Lease
-	}
-	local, err := devcluster.Start(ctx, executable, options.Directory, devOptions)
-	if err != nil {
-		return cluster{}, nil, err
-	}
-	started = cluster{
-		newClientConfig: func(string) client.Config { return local.ClientConfig },
-		getNetwork:      func(string) rpc.Network { return rpc.TCP{} },
-		settings:        *settings,
-	}
-	for _, listed := range local.Nodes {
-		started.machines = append(started.machines, &processMachine{cluster: local, node: listed})
-	}
-	return started, local.Stop, nil
-}
-
-func (m *processMachine) getConfig() config.Server {
-	return config.Server{Name: m.node.Name, Role: m.node.Role, Address: m.node.Address, DataDirectory: m.node.DataDirectory}
-}
+func (m *processMachine) getConfig() config.Server { return m.server }
 
 func (*processMachine) getFileSystem() filesystem.FS { return filesystem.NewOS() }
 
@@ -76,7 +41,7 @@ func (m *processMachine) writeControl() error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(getControlPath(m.node.DataDirectory), encoded, 0o600)
+	return renameio.WriteFile(getControlPath(m.server), encoded, 0o600)
 }
 
 func (m *processMachine) setRules(next rules) error {
@@ -88,21 +53,29 @@ func (m *processMachine) start() error {
 	if !m.isStopped {
 		return nil
 	}
-	m.isStopped = false
-	return m.cluster.StartNode(m.node)
+	err := m.cluster.StartNode(m.node)
+	m.isStopped = err != nil
+	return err
 }
 
 func (m *processMachine) kill() {
+	if !m.isStopped {
+		m.node.Process.Kill()
+	}
 	m.isStopped = true
-	m.node.Process.Kill()
 }
 
 func (m *processMachine) shutDown() {
+	if !m.isStopped {
+		m.node.Process.Stop()
+	}
 	m.isStopped = true
-	m.node.Process.Stop()
 }
 
 func (m *processMachine) powerOff(survivalProbability float64) error {
+	if m.isStopped {
+		return nil
+	}
 	const timeout = time.Minute
 	m.control.IsPowerCut, m.control.SurvivalProbability = true, survivalProbability
 	err := m.writeControl()
@@ -118,11 +91,18 @@ func (m *processMachine) powerOff(survivalProbability float64) error {
 }
 
 func (m *processMachine) setPaused(isPaused bool) {
-	if isPaused {
+	switch {
+	case m.isStopped:
+	case isPaused:
 		m.node.Process.Signal(syscall.SIGSTOP)
-	} else {
+	default:
 		m.node.Process.Signal(syscall.SIGCONT)
 	}
+}
+
+func (m *processMachine) listSteps() []string {
+	lines, _ := os.ReadFile(getStepLogPath(m.server)) // The file is missing before the first start.
+	return strings.Fields(string(lines))
 }
 
 func (m *processMachine) getExit() error {
@@ -136,32 +116,30 @@ func (m *processMachine) getExit() error {
 	return errors.New(description)
 }
 
-func (m *processMachine) getSavedPath() string { return m.node.DataDirectory + ".saved" }
+func (m *processMachine) getSavedPath() string { return getRootDirectory(m.server) + ".saved" }
 
 func (m *processMachine) saveDisk() error {
 	if err := os.RemoveAll(m.getSavedPath()); err != nil {
 		return err
 	}
-	if output, err := exec.Command("cp", "--archive", "--sparse=auto", m.node.DataDirectory, m.getSavedPath()).CombinedOutput(); err != nil {
-		return fmt.Errorf("copy %s: %w: %s", m.node.DataDirectory, err, output)
+	command := exec.Command("cp", "--archive", "--sparse=auto", getRootDirectory(m.server), m.getSavedPath())
+	output, err := command.CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("copy %s: %w: %s", getRootDirectory(m.server), err, output)
 	}
 	return nil
 }
 
 func (m *processMachine) restoreDisk() error {
-	if err := os.RemoveAll(m.node.DataDirectory); err != nil {
+	if err := os.RemoveAll(getRootDirectory(m.server)); err != nil {
 		return err
 	}
-	return os.Rename(m.getSavedPath(), m.node.DataDirectory)
-}
-
-func (m *processMachine) emptyDisk() error {
-	return errors.Join(os.RemoveAll(m.node.DataDirectory), os.Mkdir(m.node.DataDirectory, 0o700))
+	return os.Rename(m.getSavedPath(), getRootDirectory(m.server))
 }
 
 func (m *processMachine) measureBytes() (totalBytes int64, err error) {
 	const statBlockBytes = 512
-	err = filepath.Walk(m.node.DataDirectory, func(_ string, info fs.FileInfo, err error) error {
+	err = filepath.Walk(getRootDirectory(m.server), func(_ string, info fs.FileInfo, err error) error {
 		if err == nil {
 			totalBytes += info.Sys().(*syscall.Stat_t).Blocks * statBlockBytes
 		}

@@ -2,10 +2,14 @@ package faults
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
@@ -19,31 +23,76 @@ type simulatedMachine struct {
 	node      *simcluster.Node
 	cluster   *simcluster.Cluster
 	savedDisk *filesystem.Memory
+
+	stepsMutex sync.Mutex
+	steps      []string
+}
+
+func newSimulatedMachine() *simulatedMachine {
+	m := new(simulatedMachine)
+	m.injector = newInjector(func(name string) {
+		m.stepsMutex.Lock()
+		defer m.stepsMutex.Unlock()
+		m.steps = append(m.steps, name)
+	})
+	// Simulated time stands still while a goroutine waits for a mutex, and Pebble holds its own across syncs.
+	m.disk.MayDelay = func(path string) bool {
+		return strings.Contains(path, "/segments/") || strings.Contains(path, "/log/")
+	}
+	return m
 }
 
 // startSimulatedCluster starts a cluster with the default timers.
 func startSimulatedCluster(t *testing.T, shape topology) cluster {
-	injectors := map[string]*injector{}
-	var settings config.Settings
+	servers := &serverList{shape: shape, directory: "/"}
+	servers.getAddress = func(addressIndex int) string { return fmt.Sprintf("host-%d:7400", addressIndex+1) }
+	machines := map[string]*simulatedMachine{}
+	started := cluster{shape: shape}
 	simulated := simcluster.Start(t, func(options *simcluster.Options) {
-		options.MetadataCount, options.StorageCount, options.GatewayCount, options.TLS = shape.metadataCount, shape.storageCount, gatewayCount, shape.isTLS
+		options.MetadataCount = shape.metadataCount
+		options.StorageCount = shape.storageCount
+		options.GatewayCount = gatewayCount
+		options.TLS = shape.isTLS
 		shape.applyTo(&options.Settings)
-		options.Settings.ShardCount = 2
-		settings = options.Settings
+		started.settings = options.Settings
+		options.FileSystems = map[string]*filesystem.Memory{}
 		options.ConfigureServer = func(server *config.Server) {
-			injectors[server.Name] = newInjector()
-			// Simulated time stands still while a goroutine waits for a mutex, and Pebble holds its own across syncs.
-			injectors[server.Name].disk.MayDelay = func(path string) bool { return strings.Contains(path, "/segments/") || strings.Contains(path, "/log/") }
+			listed := servers.addServer(server.Role)
+			listed.CacheSize = server.CacheSize
+			*server = listed
+			machines[server.Name] = newSimulatedMachine()
+			options.FileSystems[server.Name] = filesystem.NewMemory()
+			require.NoError(t, createDirectories(options.FileSystems[server.Name], listed))
 		}
-		options.ConfigureEnvironment = func(name string, environment *node.Environment) { injectors[name].wrapEnvironment(environment, nil) }
+		options.ConfigureEnvironment = func(name string, environment *node.Environment) {
+			machines[name].wrapEnvironment(environment, nil)
+		}
 	})
 	simulated.Network.SetDefaultDelay(500 * time.Microsecond)
-	started := cluster{newClientConfig: simulated.NewClientConfig, settings: settings}
-	started.getNetwork = func(host string) rpc.Network { return simulated.Network.Host(host) }
+	attachMachine := func(attached *simcluster.Node) machine {
+		m := machines[attached.Config.Name]
+		m.node = attached
+		m.cluster = simulated
+		return m
+	}
 	for _, listed := range simulated.ListNodes("") {
-		started.machines = append(started.machines, &simulatedMachine{injector: injectors[listed.Config.Name], node: listed, cluster: simulated})
+		started.machines = append(started.machines, attachMachine(listed))
+	}
+	started.newClientConfig = simulated.NewClientConfig
+	started.getNetwork = func(host string) rpc.Network { return simulated.Network.Host(host) }
+	started.addMachine = func(role string) (machine, error) { return attachMachine(simulated.AddStoppedNode(role)), nil }
+	started.removeMachine = func(name string) error {
+		servers.removeServer(name)
+		simulated.RemoveNode(name)
+		return nil
 	}
 	return started
+}
+
+func (m *simulatedMachine) listSteps() []string {
+	m.stepsMutex.Lock()
+	defer m.stepsMutex.Unlock()
+	return m.steps
 }
 
 func (m *simulatedMachine) getConfig() config.Server     { return m.node.Config.Server }
@@ -85,11 +134,6 @@ func (m *simulatedMachine) saveDisk() error {
 
 func (m *simulatedMachine) restoreDisk() error {
 	m.node.ReplaceDisk(m.savedDisk.Clone())
-	return nil
-}
-
-func (m *simulatedMachine) emptyDisk() error {
-	m.node.ReplaceDisk(filesystem.NewMemory())
 	return nil
 }
 

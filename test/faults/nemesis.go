@@ -22,15 +22,24 @@ const burstCallCount = 60
 // ListFaultKinds returns the names of all faults.
 func ListFaultKinds() []string { return slices.Sorted(maps.Keys(plansByKind)) }
 
+// listDefaultKinds returns all kinds. It repeats the replica moves, whose steps need many draws.
+func listDefaultKinds() []string {
+	return append(ListFaultKinds(), "replica-move", "replica-move", "replica-move-loss", "replica-move-loss")
+}
+
 // nemesis injects faults in rounds. A round has one to three overlapping faults, and ends once the cluster commits writes again.
 type nemesis struct {
 	*run
 	cluster cluster
-	hosts   []*host
+	prober  *prober
 	random  *rand.Rand
 	kinds   []string
 	// maxShortDuration bounds the faults that do not outlast the leases.
 	maxShortDuration time.Duration
+
+	// hosts and removedHosts change only between rounds. hostsMutex guards them against the workload's goroutines.
+	hostsMutex          sync.Mutex
+	hosts, removedHosts []*host
 
 	roundFaultCount    int
 	roundDamageTargets []*host
@@ -44,11 +53,6 @@ func (n *nemesis) listServers() []*host {
 	return slices.DeleteFunc(slices.Clone(n.hosts), func(listed *host) bool { return listed.machine == nil })
 }
 
-func (n *nemesis) mayBeUnreadable(start time.Time) bool {
-	impaired := slices.DeleteFunc(n.listHosts(config.RoleStorage), func(listed *host) bool { return !listed.wasImpairedSince(start) })
-	return len(impaired) > int(n.cluster.settings.ParityFragments)
-}
-
 // injectFaults runs rounds until duration has passed, ctx ends or a promise is broken.
 // Short rounds follow if long ones have left fewer than minRoundCount.
 func (n *nemesis) injectFaults(ctx context.Context, duration time.Duration) {
@@ -58,7 +62,11 @@ func (n *nemesis) injectFaults(ctx context.Context, duration time.Duration) {
 		// One round in eight outlasts the read lease and the stage timeout, and half of those the repair delay.
 		n.runRound(n.random.IntN(8) == 0 && time.Now().Before(deadline))
 		n.recoverCluster()
-		if damaged := filterDamagedHosts(n.hosts); len(damaged) > 0 && n.random.IntN(2) == 0 && time.Now().Before(deadline) {
+		hadLostServers := n.replaceLostServers()
+		if hadLostServers {
+			n.recoverCluster()
+		}
+		if n.random.IntN(2) == 0 && time.Now().Before(deadline) {
 			n.healDamage()
 		}
 		time.Sleep(drawLogUniform(n.random, n.maxShortDuration/50, n.maxShortDuration/2))
@@ -87,7 +95,7 @@ func (n *nemesis) runRound(isLong bool) {
 	}
 	var running sync.WaitGroup
 	for _, planned := range faults {
-		n.faultCounts[planned.kind]++
+		n.countFault(planned.kind)
 		running.Go(func() { n.runFault(planned) })
 	}
 	running.Wait()
@@ -113,35 +121,8 @@ func (n *nemesis) reportFaultError(f *fault, err error) {
 	}
 }
 
-// superviseServers starts the servers that are down. Only a disk fault excuses an exit.
-// A corrupted server that keeps failing gets an empty disk.
-func (n *nemesis) superviseServers() {
-	for _, server := range n.listServers() {
-		err := server.runExclusively(func() error {
-			exit := errors.Join(server.machine.getExit(), server.machine.start())
-			if exit == nil {
-				return nil
-			}
-			n.logger.Info("exited", "node", server.Name, "error", exit)
-			server.machine.kill()
-			if server.isCorrupted && n.random.IntN(3) == 0 {
-				n.faultCounts["(disk replaced after an exit)"]++
-				if err := server.machine.emptyDisk(); err != nil {
-					return err
-				}
-			}
-			if errors.Is(exit, errCrashed) || !server.isCorrupted && !server.hasDiskErrors {
-				return exit
-			}
-			return server.tryStart()
-		})
-		if err != nil {
-			n.workload.AddViolation(history.Contract, "node %s: %v", server.Name, err)
-		}
-	}
-}
-
-// recoverCluster requires that every group elects a leader and that a write commits, now that no fault is active.
+// recoverCluster requires that every group elects a leader and that every shard commits a write.
+// No fault is active by now, but the servers that the round has lost for good stay down.
 func (n *nemesis) recoverCluster() {
 	start := time.Now()
 	n.waitUntil(history.Progress, recoveryTimeout, func(ctx context.Context) error {
@@ -149,6 +130,9 @@ func (n *nemesis) recoverCluster() {
 		if n.workload.GetLastCommitTime().Before(start) {
 			n.workload.StartBurst(burstCallCount / 4)
 			return errors.New("no write has committed since the faults ended")
+		}
+		if err := n.probeWrites(ctx); err != nil {
+			return err
 		}
 		status, err := admin.GetStatus(ctx, n.router)
 		if err == nil && status.LeaderlessShardCount > 0 {
@@ -162,12 +146,23 @@ func (n *nemesis) recoverCluster() {
 	}
 }
 
+// probeWrites writes to each shard, and also a full stripe if enough undamaged storage servers are in service.
+func (n *nemesis) probeWrites(ctx context.Context) error {
+	usable := filterHosts(n.hosts, func(listed *host) bool { return !listed.isDamaged() && !listed.isDraining })
+	if n.countFragments(usable) >= n.settings.DataFragments+n.settings.ParityFragments {
+		if err := n.prober.writeStripe(ctx); err != nil {
+			return fmt.Errorf("write a stripe: %w", err)
+		}
+	}
+	return n.prober.writeEachShard(ctx)
+}
+
 // healDamage waits until the cluster has restored its redundancy, and then allows other servers to be damaged.
 // That must wait for the held commits and slow reads that began before the damage, which fsck cannot see.
 func (n *nemesis) healDamage() {
 	settings := n.cluster.settings
 	settleTime := workload.MaxHoldFactor * max(settings.ReadLease.Duration, settings.StageTimeout.Duration)
-	settled := slices.DeleteFunc(filterDamagedHosts(n.hosts), func(damaged *host) bool {
+	settled := slices.DeleteFunc(filterHosts(n.hosts, (*host).isDamaged), func(damaged *host) bool {
 		return damaged.Role == config.RoleStorage && time.Since(damaged.damageTime) < settleTime
 	})
 	if len(settled) == 0 {
@@ -176,41 +171,12 @@ func (n *nemesis) healDamage() {
 	for _, damaged := range settled {
 		// Corruption may lie unread in a metadata store for any time, so only a new store is known to be sound.
 		if damaged.Role == config.RoleMetadata && damaged.isCorrupted {
-			n.replaceDisk(damaged)
+			n.replaceDisk(damaged, getRootDirectory(damaged.Server))
 		}
 	}
 	if n.waitUntilHealthy(n.operateCluster) {
 		for _, healed := range settled {
-			healed.updateState(func() { healed.damageTime, healed.isCorrupted, healed.impairmentEnd = time.Time{}, false, time.Now() })
+			healed.markHealed()
 		}
 	}
-}
-
-// operateCluster does what the docs leave to an operator: it restarts servers, and replaces the removed disks and the corrupted offline ones.
-func (n *nemesis) operateCluster(status *admin.Status) {
-	n.superviseServers()
-	if status == nil {
-		return
-	}
-	for _, reported := range status.Nodes {
-		server := n.hosts[slices.IndexFunc(n.hosts, func(listed *host) bool { return listed.Name == reported.Name })]
-		hasOnlineDisk := slices.ContainsFunc(reported.Disks, func(disk admin.DiskStatus) bool { return !disk.IsOffline })
-		switch {
-		case server.Role != config.RoleStorage || reported.IsDown || hasOnlineDisk:
-		case len(reported.Disks) == 0 && time.Since(server.replacementTime) > offlineDiskTimeout:
-			n.faultCounts["(disk replaced after its removal)"]++
-			n.replaceDisk(server)
-		case server.isCorrupted && time.Since(server.damageTime) > offlineDiskTimeout:
-			n.faultCounts["(disk replaced while offline)"]++
-			n.replaceDisk(server)
-		}
-	}
-}
-
-func (n *nemesis) replaceDisk(server *host) {
-	n.logger.Info("replace disk", "node", server.Name)
-	if err := server.runExclusively(server.stopServer, server.machine.emptyDisk, server.machine.start); err != nil {
-		n.workload.AddViolation(history.Contract, "replace the disk of %s: %v", server.Name, err)
-	}
-	server.updateState(func() { server.damageTime, server.replacementTime, server.isCorrupted = time.Now(), time.Now(), false })
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -26,7 +27,10 @@ type control struct {
 	SurvivalProbability float64
 }
 
-func getControlPath(dataDirectory string) string { return dataDirectory + ".faults" }
+func getControlPath(server config.Server) string { return getRootDirectory(server) + ".faults" }
+
+// getStepLogPath returns the file to which a node appends one line for each step of a configuration change.
+func getStepLogPath(server config.Server) string { return getRootDirectory(server) + ".steps" }
 
 // controlledNode applies a control file to this process.
 type controlledNode struct {
@@ -38,14 +42,24 @@ type controlledNode struct {
 }
 
 // RunNode runs the server of a configuration file as `cpstore node` does, on a
-// network, a disk and a clock that obey the control file next to its data directory.
+// network, a disk and a clock that obey the control file next to its root directory.
 func RunNode(configPath string) error {
 	nodeConfig, err := config.LoadNode(configPath)
 	if err != nil {
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	controlled := &controlledNode{injector: newInjector(), journal: diskfault.NewJournal(), logger: logger, path: getControlPath(nodeConfig.DataDirectory)}
+	stepLog, err := os.OpenFile(getStepLogPath(nodeConfig.Server), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer stepLog.Close()
+	controlled := &controlledNode{
+		injector: newInjector(func(name string) { fmt.Fprintln(stepLog, name) }),
+		journal:  diskfault.NewJournal(),
+		logger:   logger,
+		path:     getControlPath(nodeConfig.Server),
+	}
 	if err := controlled.applyControlFile(); err != nil {
 		return err
 	}

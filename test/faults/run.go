@@ -32,7 +32,7 @@ type Report struct {
 	Seed     uint64 `json:"seed"`
 	Topology string `json:"topology,omitempty"`
 	workload.Report
-	// FaultCount is the sum of FaultCounts, without the operator's actions in parentheses.
+	// FaultCount is the sum of FaultCounts, without the other events in parentheses.
 	FaultCount         int            `json:"fault_count"`
 	FaultCounts        map[string]int `json:"fault_counts"`
 	MaxRecoverySeconds float64        `json:"max_recovery_seconds"`
@@ -47,9 +47,20 @@ type run struct {
 	settings config.Settings
 	workload *workload.Workload
 
-	faultCounts                      map[string]int
 	maxRecoveryTime, reclamationTime time.Duration
+
+	faultCountsMutex sync.Mutex
+	faultCounts      map[string]int
 }
+
+func (r *run) countFault(kind string) {
+	r.faultCountsMutex.Lock()
+	defer r.faultCountsMutex.Unlock()
+	r.faultCounts[kind]++
+}
+
+// countAction counts an event that the report lists beside the faults, in parentheses.
+func (r *run) countAction(description string) { r.countFault("(" + description + ")") }
 
 // waitUntil calls check at growing intervals until it returns nil, or another promise is broken. A timeout breaks promise.
 func (r *run) waitUntil(promise history.Promise, timeout time.Duration, check func(context.Context) error) bool {
@@ -84,6 +95,11 @@ func (r *run) waitUntilHealthy(operate func(*admin.Status)) bool {
 		if status.UnderReplicatedShardCount > 0 || status.DownNodeCount > 0 || status.Capacity.OfflineDiskCount > 0 || status.Repair.DrainingDiskCount > 0 {
 			return fmt.Errorf("%d groups are under-replicated, %d nodes are down, %d disks are offline and %d are draining",
 				status.UnderReplicatedShardCount, status.DownNodeCount, status.Capacity.OfflineDiskCount, status.Repair.DrainingDiskCount)
+		}
+		for _, reported := range status.Nodes {
+			if reported.State != "active" {
+				return fmt.Errorf("node %s is %s", reported.Name, reported.State)
+			}
 		}
 		result, err := admin.CheckCluster(ctx, r.router, admin.CheckOptions{VerifyData: true})
 		if err == nil && (result.DegradedStripeCount > 0 || result.UnreadableObjectCount > 0 || len(result.UnreachableDisks) > 0) {

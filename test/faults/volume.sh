@@ -8,8 +8,8 @@ core_count=$(nproc)
 : "${OUTPUT_DIRECTORY:=$(mktemp -d /dev/shm/cpfault.XXXXXX)}"
 export OUTPUT_DIRECTORY DURATION BASE_PORT FAULTS
 mkdir -p "$OUTPUT_DIRECTORY"
-CGO_ENABLED=0 go build -o "$OUTPUT_DIRECTORY/cpfault" ./test/faults/cmd/cpfault
-CGO_ENABLED=0 go test -c -o "$OUTPUT_DIRECTORY/simulate" ./test/faults
+CGO_ENABLED=0 go build -tags assertions -o "$OUTPUT_DIRECTORY/cpfault" ./test/faults/cmd/cpfault
+CGO_ENABLED=0 go test -tags assertions -c -o "$OUTPUT_DIRECTORY/simulate" ./test/faults
 echo "commit $(git describe --always --dirty --exclude '*'); reports and logs are in $OUTPUT_DIRECTORY"
 cd "$OUTPUT_DIRECTORY"
 

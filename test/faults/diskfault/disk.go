@@ -4,6 +4,7 @@ package diskfault
 import (
 	"io/fs"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -21,6 +22,8 @@ type Rules struct {
 	// IsFull reports no free space. With IsWriteRefused, writes also fail with ENOSPC.
 	IsFull         bool `json:",omitempty"`
 	IsWriteRefused bool `json:",omitempty"`
+	// ErrorDirectory, if set, limits IsSyncFailing and IsWriteRefused to the paths that start with it.
+	ErrorDirectory string `json:",omitempty"`
 	// A misplaced write lands at another offset of its file, and a torn one lacks its end. Both report success.
 	MisplacedWriteProbability float64 `json:",omitempty"`
 	TornWriteProbability      float64 `json:",omitempty"`
@@ -149,7 +152,8 @@ func (h *handle) delayOperation() {
 func (h *handle) syncFile(sync func() error) error {
 	changeCount := h.owner.journal.countChanges(h.changes)
 	h.delayOperation()
-	if h.getRules().IsSyncFailing {
+	rules := h.getRules()
+	if rules.IsSyncFailing && strings.HasPrefix(h.path, rules.ErrorDirectory) {
 		return &fs.PathError{Op: "sync", Path: h.path, Err: syscall.EIO}
 	}
 	err := sync()
@@ -163,7 +167,7 @@ func (h *handle) syncFile(sync func() error) error {
 func (h *handle) writeFile(offset, length int64, write func(offset, length int64) error) error {
 	rules := h.getRules()
 	switch {
-	case rules.IsWriteRefused:
+	case rules.IsWriteRefused && strings.HasPrefix(h.path, rules.ErrorDirectory):
 		return &fs.PathError{Op: "write", Path: h.path, Err: syscall.ENOSPC}
 	case rules.MisplacedWriteProbability > 0 && rand.Float64() < rules.MisplacedWriteProbability:
 		offset = max(offset-(1+rand.Int64N(64))*filesystem.PageSize, offset%filesystem.PageSize)

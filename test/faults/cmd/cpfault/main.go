@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
 
@@ -60,7 +61,9 @@ func newLocalCommand() *cobra.Command {
 	addRunFlags(command, &options.Options)
 	command.Flags().IntVar(&options.BasePort, "base-port", 15000, "first of 100 loopback ports")
 	command.Flags().DurationVar(&options.Lease, "lease", 2*time.Second, "read lease and stage timeout; the repair delay is twice as long")
-	command.Flags().StringSliceVar(&options.FaultKinds, "faults", faults.ListFaultKinds(), "kinds of fault")
+	command.Flags().Uint32Var(&options.ShardCount, "shards", 0, "number of shards; by default the seed selects it")
+	command.Flags().StringSliceVar(&options.FaultKinds, "faults", nil,
+		"kinds of fault; by default all of "+strings.Join(faults.ListFaultKinds(), ","))
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	return command
 }

@@ -1,0 +1,80 @@
+package faults
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
+)
+
+// This file has the faults of the failure domains above and below a server: racks and single disks.
+
+// listRack returns the servers in member's rack. In a topology without racks, that is only member.
+func (n *nemesis) listRack(member *host) []*host {
+	return filterHosts(n.listServers(), func(listed *host) bool {
+		return listed == member || (member.Rack != "" && listed.Rack == member.Rack)
+	})
+}
+
+// planRackOutage cuts the power or the uplink of a rack.
+func (f *fault) planRackOutage() {
+	f.targets = f.listRack(pickElement(f.random, f.listServers()...))
+	if f.random.IntN(2) == 0 {
+		f.planPowerLoss(f.targets)
+		return
+	}
+	f.inject = func() error { return f.addTwoWayRules(f.targets, f.listOthers(f.targets), blockBoth) }
+}
+
+// planRackLoss destroys the storage and metadata servers of a rack.
+func (f *fault) planRackLoss() {
+	var racks [][]*host
+	for _, member := range f.listHosts(f.pickDiskRole()) {
+		rack := filterHosts(f.listRack(member), func(listed *host) bool { return slices.Contains(diskRoles, listed.Role) })
+		if f.mayDamage(rack...) {
+			racks = append(racks, rack)
+		}
+	}
+	if len(racks) == 0 {
+		return
+	}
+	for _, target := range pickElement(f.random, racks...) {
+		f.markDamaged(target, false)
+	}
+	f.inject = func() error { return f.loseServers(f.targets) }
+}
+
+// planUnmountedDisk restarts a storage server without one of its mounted disks, and later with it.
+func (f *fault) planUnmountedDisk() {
+	target := f.pickHosts(config.RoleStorage, 1)[0]
+	if len(target.Disks) == 0 {
+		return
+	}
+	mountedPath := pickElement(f.random, target.Disks...)
+	unmountedPath := mountedPath + ".unmounted"
+	restartWithRename := func(oldPath, newPath string) error {
+		return target.runExclusively(target.stopServer, func() error {
+			fileSystem := target.machine.getFileSystem()
+			err := fileSystem.Rename(oldPath, newPath)
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil // Another fault of this round has unmounted or replaced the disk.
+			}
+			return errors.Join(err, filesystem.SyncDirectory(fileSystem, getRootDirectory(target.Server)))
+		}, target.tryStart)
+	}
+	f.inject = func() error {
+		f.markImpaired(target)
+		f.addUndo(func() error { return restartWithRename(unmountedPath, mountedPath) })
+		return restartWithRename(mountedPath, unmountedPath)
+	}
+}
+
+// pickDirectory returns a server's root directory or, half of the time, one of its mounted disks.
+func (f *fault) pickDirectory(target *host) string {
+	if len(target.Disks) > 0 && f.random.IntN(2) == 0 {
+		return pickElement(f.random, target.Disks...)
+	}
+	return getRootDirectory(target.Server)
+}

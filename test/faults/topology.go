@@ -1,0 +1,147 @@
+package faults
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
+)
+
+const (
+	gatewayCount = 2
+	clientCount  = 4
+)
+
+// topology is the initial shape of a cluster.
+type topology struct {
+	metadataCount, storageCount    int
+	shardCount, replicaCount       uint32
+	dataFragments, parityFragments uint32
+	// A positive rackCount limits a stripe to parityFragments in each rack.
+	rackCount int
+	// mountedDiskCount is 0 for storage servers whose only disk is in their data directory.
+	mountedDiskCount int
+	isTLS            bool
+}
+
+var topologies = []topology{
+	{metadataCount: 3, storageCount: 8, shardCount: 6, replicaCount: 3, dataFragments: 4, parityFragments: 2},
+	// Each rack has more than m servers, so its loss is survived only if every stripe obeys the rack limit.
+	{
+		metadataCount: 4, storageCount: 8, shardCount: 8, replicaCount: 3, dataFragments: 2, parityFragments: 1,
+		rackCount: 4, mountedDiskCount: 2,
+	},
+	{metadataCount: 4, storageCount: 8, shardCount: 16, replicaCount: 3, dataFragments: 4, parityFragments: 2},
+	{
+		metadataCount: 3, storageCount: 8, shardCount: 2, replicaCount: 3, dataFragments: 4, parityFragments: 2,
+		rackCount: 4, isTLS: true,
+	},
+	{metadataCount: 5, storageCount: 7, shardCount: 6, replicaCount: 5, dataFragments: 2, parityFragments: 3},
+	{metadataCount: 3, storageCount: 5, shardCount: 2, replicaCount: 3, dataFragments: 2, parityFragments: 1},
+	{
+		metadataCount: 3, storageCount: 6, shardCount: 8, replicaCount: 3, dataFragments: 2, parityFragments: 2,
+		mountedDiskCount: 3,
+	},
+}
+
+// getTopology gives consecutive seeds different shapes.
+func (o Options) getTopology() topology {
+	shape := topologies[o.Seed%uint64(len(topologies))]
+	shape.shardCount = cmp.Or(o.ShardCount, shape.shardCount)
+	return shape
+}
+
+func (t topology) applyTo(settings *config.Settings) {
+	settings.ShardCount = t.shardCount
+	settings.ReplicaCount = t.replicaCount
+	settings.DataFragments = t.dataFragments
+	settings.ParityFragments = t.parityFragments
+	if t.rackCount > 0 {
+		settings.MaxFragmentsPerRack = t.parityFragments
+	}
+}
+
+func (t topology) String() string {
+	return fmt.Sprintf("%d metadata servers, %d shards, %d replicas, %d storage servers with %d disks, %d racks, "+
+		"%d+%d, TLS %t", t.metadataCount, t.shardCount, t.replicaCount, t.storageCount, max(t.mountedDiskCount, 1),
+		t.rackCount, t.dataFragments, t.parityFragments, t.isTLS)
+}
+
+// serverList is the operator's inventory. It gives each new server its name, address, rack and directories.
+type serverList struct {
+	shape topology
+	// directory holds one root directory for each server.
+	directory  string
+	getAddress func(addressIndex int) string
+
+	servers []config.Server
+	// addedRoles has one element for each server that was ever added, since names cannot be reused.
+	addedRoles []string
+}
+
+func countMatches[Element any](elements []Element, isMatch func(Element) bool) (matchCount int) {
+	for _, element := range elements {
+		if isMatch(element) {
+			matchCount++
+		}
+	}
+	return matchCount
+}
+
+// addServer takes the first free address, so a new server often has that of a removed one.
+func (l *serverList) addServer(role string) config.Server {
+	l.addedRoles = append(l.addedRoles, role)
+	number := countMatches(l.addedRoles, func(added string) bool { return added == role })
+	server := config.Server{Name: fmt.Sprintf("%s-%d", role, number), Role: role, Rack: l.chooseRack(role)}
+	for addressIndex := 0; server.Address == ""; addressIndex++ {
+		address := l.getAddress(addressIndex)
+		if !slices.ContainsFunc(l.servers, func(listed config.Server) bool { return listed.Address == address }) {
+			server.Address = address
+		}
+	}
+	rootDirectory := filepath.Join(l.directory, server.Name)
+	server.DataDirectory = filepath.Join(rootDirectory, "node")
+	if role == config.RoleStorage {
+		for diskIndex := range l.shape.mountedDiskCount {
+			server.Disks = append(server.Disks, filepath.Join(rootDirectory, fmt.Sprintf("disk-%d", diskIndex+1)))
+		}
+	}
+	l.servers = append(l.servers, server)
+	return server
+}
+
+// chooseRack returns the rack with the fewest servers of role, or "" in a topology without racks.
+func (l *serverList) chooseRack(role string) (chosenRack string) {
+	minServerCount := len(l.servers) + 1
+	for rackIndex := range l.shape.rackCount {
+		rack := fmt.Sprintf("rack-%d", rackIndex+1)
+		serverCount := countMatches(l.servers, func(listed config.Server) bool {
+			return listed.Role == role && listed.Rack == rack
+		})
+		if serverCount < minServerCount {
+			chosenRack = rack
+			minServerCount = serverCount
+		}
+	}
+	return chosenRack
+}
+
+func (l *serverList) removeServer(name string) {
+	l.servers = slices.DeleteFunc(l.servers, func(listed config.Server) bool { return listed.Name == name })
+}
+
+// getRootDirectory returns the directory that holds a server's data directory and its mounted disks.
+func getRootDirectory(server config.Server) string { return filepath.Dir(server.DataDirectory) }
+
+// createDirectories creates the directories that a server needs for its first start.
+func createDirectories(fileSystem filesystem.FS, server config.Server) error {
+	for _, path := range append([]string{server.DataDirectory}, server.Disks...) {
+		if err := filesystem.CreateDirectory(fileSystem, path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
