@@ -21,11 +21,17 @@ const (
 	stepTimeout      = netfault.MaxStepOutage + time.Second
 	maxMoveDuration  = 25 * time.Second
 	stepPollInterval = 10 * time.Millisecond
-	// maxStepKindCount is at least the number of kinds of step in one move.
-	maxStepKindCount = 5
 	// minLoadInterval bounds the probe load of all shards together.
-	minLoadInterval = 5 * time.Millisecond
+	minLoadInterval = time.Millisecond
 )
+
+// weightedStepNames repeats the steps that change the quorum.
+var weightedStepNames = []string{
+	netfault.StepAddLearner,
+	netfault.StepEnterJoint, netfault.StepEnterJoint, netfault.StepEnterJoint,
+	netfault.StepLeaveJoint, netfault.StepLeaveJoint, netfault.StepLeaveJoint,
+	netfault.StepRecordEpoch,
+}
 
 // planServerChange chooses to add a server of role, to drain one, or both, and keeps at least minCount
 // in service. It returns the operator's action. A new server is not started before that action.
@@ -92,6 +98,10 @@ func (f *fault) planStorageChange() {
 // planReplicaMoves adds or drains a metadata server, which moves replicas, and disturbs each step of the
 // moves while all shards take writes. If losesServer, one metadata server is lost for good at a random step.
 func (f *fault) planReplicaMoves(losesServer bool) {
+	if f.roundHasMoves {
+		return // The rules of a second fault would replace those of the first.
+	}
+	f.roundHasMoves = true
 	changeServers, err := f.planServerChange(config.RoleMetadata, int(f.settings.ReplicaCount))
 	if err != nil {
 		f.reportFaultError(f, err)
@@ -101,41 +111,50 @@ func (f *fault) planReplicaMoves(losesServer bool) {
 	if losesServer {
 		lost = f.pickDamageTarget(config.RoleMetadata, false)
 	}
+	lossStepName := pickElement(f.random, weightedStepNames...)
+	var outageStepName string
+	shardInterval := drawLogUniform(f.random, 100*time.Millisecond, time.Second)
+	if lost != nil && f.random.IntN(4) > 0 {
+		// Without earlier outages, all moving groups are at that step when the server is lost.
+		outageStepName = lossStepName
+		shardInterval /= 10 // The fault is short, so it can afford a write during each step.
+	}
 	if f.duration <= f.maxShortDuration {
 		f.duration = 0 // inject lasts as long as the moves.
 	}
 	f.inject = func() error {
-		if err := f.addStepOutages(); err != nil {
+		if err := f.addStepOutages(outageStepName); err != nil {
 			return err
 		}
-		shardInterval := drawLogUniform(f.random, 50*time.Millisecond, time.Second)
 		stopLoad := f.prober.startLoad(max(shardInterval, minLoadInterval*time.Duration(f.settings.ShardCount)))
 		defer stopLoad()
 		if err := changeServers(); err != nil {
 			return err
 		}
 		if lost != nil {
-			return f.loseServerAtStep(lost)
+			return f.loseServerAtStep(lost, lossStepName)
 		}
-		watchSteps(f.listHosts(config.RoleMetadata), stepTimeout, func(string) bool { return false })
+		waitForStep(f.listHosts(config.RoleMetadata), "", stepTimeout) // No step has that name.
 		return nil
 	}
 }
 
-// addStepOutages also delays some links in one fault of three, so that writes fall between the phases of a step.
-func (f *fault) addStepOutages() error {
-	probability := pickElement(f.random, 0.3, 0.5, 0.7)
+// addStepOutages aims outages at the steps of one name, or at all for "". It may also
+// make the links deliver in bursts, so that other messages fall between and on the phases of a step.
+func (f *fault) addStepOutages(stepName string) error {
+	probability := pickElement(f.random, 0.5, 0.7, 0.9)
 	isLinkWide := f.random.IntN(4) == 0
-	hasDelays := f.random.IntN(3) == 0
+	hasDelays := stepName != "" || f.random.IntN(4) == 0
 	servers := f.listHosts(config.RoleMetadata)
 	for _, receiver := range servers {
-		var delay time.Duration
+		var interval time.Duration
 		if hasDelays {
-			delay = drawLogUniform(f.random, time.Millisecond, 100*time.Millisecond)
+			interval = drawLogUniform(f.random, 20*time.Millisecond, 150*time.Millisecond)
 		}
 		err := f.addLinkRules(servers, []*host{receiver}, func(rule *netfault.Rule) {
-			rule.SendDelay += delay
+			rule.SendInterval = interval
 			rule.Batches.StepOutageProbability = probability
+			rule.Batches.OutageStepName = stepName
 			rule.Batches.IsOutageLinkWide = isLinkWide
 		})
 		if err != nil {
@@ -145,8 +164,8 @@ func (f *fault) addStepOutages() error {
 	return nil
 }
 
-// loseServerAtStep waits until a random kind of step begins, mostly with lost as the leader, and then loses it.
-func (f *fault) loseServerAtStep(lost *host) error {
+// loseServerAtStep waits until a step of stepName begins, mostly with lost as the leader, and then loses that server.
+func (f *fault) loseServerAtStep(lost *host, stepName string) error {
 	leaders := []*host{lost}
 	if f.random.IntN(3) == 0 {
 		leaders = f.listHosts(config.RoleMetadata)
@@ -156,24 +175,17 @@ func (f *fault) loseServerAtStep(lost *host) error {
 		// TLS hides the steps, so the time is drawn.
 		timeout = drawLogUniform(f.random, stepTimeout/20, stepTimeout/2)
 	}
-	skippedKindCount := f.random.IntN(maxStepKindCount)
-	seenNames := map[string]bool{}
-	watchSteps(leaders, timeout, func(name string) bool {
-		seenNames[name] = true
-		if len(seenNames) <= skippedKindCount {
-			return false
-		}
-		f.countAction("server lost at step " + name)
-		return true
-	})
-	time.Sleep(drawLogUniform(f.random, time.Millisecond, time.Second))
+	if waitForStep(leaders, stepName, timeout) {
+		f.countAction("server lost at step " + stepName)
+	}
+	time.Sleep(drawLogUniform(f.random, 50*time.Millisecond, 2*time.Second))
 	f.logger.Info("lose server", "node", lost.Name)
 	return f.loseServers([]*host{lost})
 }
 
-// watchSteps passes each step that one of leaders begins to isLast, until that
-// returns true, no step has begun for timeout, or maxMoveDuration has passed.
-func watchSteps(leaders []*host, timeout time.Duration, isLast func(name string) bool) {
+// waitForStep reports whether one of leaders begins a step of stepName. It gives
+// up once they have begun no step at all for timeout, or after maxMoveDuration.
+func waitForStep(leaders []*host, stepName string, timeout time.Duration) bool {
 	seenCounts := make([]int, len(leaders))
 	for index, leader := range leaders {
 		seenCounts[index] = len(leader.machine.listSteps())
@@ -187,13 +199,14 @@ func watchSteps(leaders []*host, timeout time.Duration, isLast func(name string)
 			if len(names) <= seenCounts[index] {
 				continue
 			}
-			if slices.ContainsFunc(names[seenCounts[index]:], isLast) {
-				return
+			if slices.Contains(names[seenCounts[index]:], stepName) {
+				return true
 			}
 			seenCounts[index] = len(names)
 			lastStepTime = time.Now()
 		}
 	}
+	return false
 }
 
 // planLostBatches drops and reorders the Raft batches from and to some metadata servers.

@@ -90,6 +90,9 @@ func runWithFaults(ctx context.Context, target cluster, options Options, maxShor
 	defer n.workload.Close()
 	time.Sleep(maxShortDuration / 2)
 	n.injectFaults(ctx, options.Duration)
+	for _, violation := range n.workload.GetReport().Violations {
+		n.logger.Error("the faults end early", "violation", violation)
+	}
 	n.finishRun()
 	for _, server := range slices.Concat(n.listServers(), n.removedHosts) {
 		for _, name := range server.machine.listSteps() {

@@ -43,6 +43,7 @@ type nemesis struct {
 
 	roundFaultCount    int
 	roundDamageTargets []*host
+	roundHasMoves      bool
 }
 
 func (n *nemesis) listHosts(role string) []*host {
@@ -75,6 +76,7 @@ func (n *nemesis) injectFaults(ctx context.Context, duration time.Duration) {
 
 func (n *nemesis) runRound(isLong bool) {
 	n.roundFaultCount, n.roundDamageTargets = 1+n.random.IntN(3), nil
+	n.roundHasMoves = false
 	settings := n.cluster.settings
 	longDuration := pickElement(n.random, settings.ReadLease.Duration*5/3, settings.RepairDelay.Duration*4/3)
 	var faults []*fault

@@ -20,6 +20,14 @@ const (
 	batchKindMessages   = 1
 )
 
+// The names of the steps of a replica move, in their order. An abandoned move also has a "RemoveNode".
+const (
+	StepAddLearner  = "AddLearnerNode"
+	StepEnterJoint  = "EnterJoint"
+	StepLeaveJoint  = "LeaveJoint"
+	StepRecordEpoch = "UpdateNode"
+)
+
 // raftMessage is one message of a batch, with the fields that faults are aimed by.
 type raftMessage struct {
 	encoded     []byte
@@ -73,9 +81,9 @@ func describeChange(data []byte) string {
 	_, isEnteringJoint := change.EnterJoint()
 	switch {
 	case change.LeaveJoint():
-		return "LeaveJoint"
+		return StepLeaveJoint
 	case isEnteringJoint:
-		return "EnterJoint"
+		return StepEnterJoint
 	}
 	return strings.TrimPrefix(change.Changes[0].GetType().String(), "ConfChange")
 }

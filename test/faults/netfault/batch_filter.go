@@ -18,6 +18,8 @@ type BatchRule struct {
 	MaxReorderDelay    time.Duration `json:",omitempty"`
 	// StepOutageProbability is the chance that a step of a configuration change starts an outage of this link.
 	StepOutageProbability float64 `json:",omitempty"`
+	// OutageStepName, if set, limits the outages to the steps of that name, and makes all of them long.
+	OutageStepName string `json:",omitempty"`
 	// IsOutageLinkWide makes an outage drop whole batches, and not only the messages of the step's group.
 	IsOutageLinkWide bool `json:",omitempty"`
 }

@@ -78,7 +78,7 @@ func (c *connection) Write(data []byte) (int, error) {
 		c.mutex.Unlock()
 		return 0, net.ErrClosed
 	}
-	if len(c.queue) == 0 && !rule.IsSendBlocked && rule.SendDelay == 0 {
+	if len(c.queue) == 0 && !rule.IsSendBlocked && rule.SendDelay == 0 && rule.SendInterval == 0 {
 		c.mutex.Unlock()
 		count, err := c.Conn.Write(sent)
 		if err != nil {
@@ -87,7 +87,9 @@ func (c *connection) Write(data []byte) (int, error) {
 		return len(data), nil
 	}
 	defer c.mutex.Unlock()
-	c.queue, c.queuedBytes = append(c.queue, segment{slices.Clone(sent), time.Now().Add(rule.SendDelay)}), c.queuedBytes+len(sent)
+	dueTime := time.Now().Add(rule.SendDelay + rule.SendInterval).Truncate(rule.SendInterval)
+	c.queue = append(c.queue, segment{slices.Clone(sent), dueTime})
+	c.queuedBytes += len(sent)
 	if len(c.queue) == 1 {
 		go c.deliverQueue(c.queue[0])
 	}

@@ -18,6 +18,8 @@ type Rule struct {
 	IsReceiveBlocked bool `json:",omitempty"`
 	// SendDelay is added to the bytes that the process sends.
 	SendDelay time.Duration `json:",omitempty"`
+	// SendInterval releases the sent bytes in bursts, at its multiples, so that several messages arrive at once.
+	SendInterval time.Duration `json:",omitempty"`
 	// LossProbability is the chance that received bytes are dropped, which breaks the connection.
 	LossProbability float64 `json:",omitempty"`
 	// SendLossProbability is the same for sent bytes.

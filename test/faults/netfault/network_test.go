@@ -27,6 +27,7 @@ func TestRulesAffectCalls(t *testing.T) {
 		"blocked receive": {Rule{IsReceiveBlocked: true}, 1, 1, false},
 		"long delay":      {Rule{SendDelay: 2 * time.Minute}, 0, 1, false},
 		"short delay":     {Rule{SendDelay: time.Millisecond}, 1, 1, true},
+		"long interval":   {Rule{SendInterval: 2 * time.Minute}, 0, 1, false},
 		"lost reply":      {Rule{LossProbability: 1}, 1, 1, false},
 		"lost request":    {Rule{SendLossProbability: 1}, 0, 0, false},
 		"duplicate":       {Rule{DuplicateProbability: 1}, 1, 2, true},

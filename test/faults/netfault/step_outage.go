@@ -33,13 +33,16 @@ const (
 	phaseAfterCommit
 )
 
-// weightedPhases repeats a phase to raise its probability.
-var weightedPhases = []phase{
-	phaseBeforeEntry, phaseBeforeEntry, phaseBeforeEntry, phaseBeforeEntry,
-	phaseAfterEntry, phaseAfterEntry, phaseAfterEntry,
-	phaseBeforeCommit, phaseBeforeCommit,
-	phaseAfterCommit,
-}
+// weightedOutages holds the kinds of outage. Repeating one raises its probability.
+var weightedOutages = slices.Concat(
+	slices.Repeat([]outage{
+		{phase: phaseBeforeEntry},
+		{phase: phaseAfterEntry},
+		{phase: phaseAfterEntry, dropsOnlyEntries: true},
+		{phase: phaseBeforeCommit},
+	}, 4),
+	[]outage{{phase: phaseBeforeEntry, dropsOnlyEntries: true}, {phase: phaseAfterCommit}},
+)
 
 // outage is a period in which a process's messages to one peer are dropped.
 type outage struct {
@@ -119,7 +122,7 @@ func (s *stepOutages) filterBatch(address string, batch []byte, rule BatchRule) 
 func (s *stepOutages) drawOutageLocked(link groupLink, sent step, rule BatchRule) {
 	if sent.index > s.lastSteps[link.groupID].stepIndex {
 		duration := rand.N(maxBriefOutage)
-		if rand.IntN(2) == 0 {
+		if rule.OutageStepName != "" || rand.IntN(2) == 0 {
 			duration = minLongOutage + rand.N(MaxStepOutage-minLongOutage)
 		}
 		s.lastSteps[link.groupID] = outage{stepIndex: sent.index, duration: duration}
@@ -129,13 +132,12 @@ func (s *stepOutages) drawOutageLocked(link groupLink, sent step, rule BatchRule
 		return
 	}
 	s.drawnIndexes[link] = sent.index
-	if rand.Float64() < rule.StepOutageProbability {
-		s.pending[link] = append(s.pending[link], outage{
-			stepIndex:        sent.index,
-			phase:            weightedPhases[rand.IntN(len(weightedPhases))],
-			duration:         s.lastSteps[link.groupID].duration,
-			dropsOnlyEntries: rand.IntN(4) == 0,
-		})
+	isAimedAt := rule.OutageStepName == "" || rule.OutageStepName == sent.name
+	if isAimedAt && rand.Float64() < rule.StepOutageProbability {
+		drawn := weightedOutages[rand.IntN(len(weightedOutages))]
+		drawn.stepIndex = sent.index
+		drawn.duration = s.lastSteps[link.groupID].duration
+		s.pending[link] = append(s.pending[link], drawn)
 	}
 }
 
