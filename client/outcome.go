@@ -51,6 +51,8 @@ type Outcome struct {
 	// PreviousVersion is the key's version before the write, or 0 if the key was absent.
 	PreviousVersion uint64
 	ModifiedAt      time.Time
+	// Receipt is CommitOptions.Receipt of the commit that decided the write. Servers of v0.1.0 record none.
+	Receipt string
 }
 
 func newOutcome(write *protocol.Write, outcome *protocol.Outcome) Outcome {
@@ -60,6 +62,7 @@ func newOutcome(write *protocol.Write, outcome *protocol.Outcome) Outcome {
 		Version:         outcome.GetVersion(),
 		PreviousVersion: outcome.GetPreviousVersion(),
 		ModifiedAt:      convertTime(outcome.GetModifiedUnixMs()),
+		Receipt:         string(outcome.GetReceipt()),
 	}
 }
 

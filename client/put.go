@@ -40,6 +40,8 @@ type CommitOptions struct {
 	ETag string
 	// SystemMetadata is merged over PutOptions.SystemMetadata.
 	SystemMetadata map[string]string
+	// Receipt is up to 512 bytes that are kept with the write's outcome, as Outcome.Receipt. A part has none.
+	Receipt string
 }
 
 // Put stores the source, up to its io.EOF, as a new version of the key. After an
@@ -230,6 +232,7 @@ func (s *StagedObject) Commit(ctx context.Context, options CommitOptions) (Objec
 		return ObjectInfo{}, s.target.wrapError("put", err)
 	}
 	commit := &protocol.Commit{Write: s.write, Condition: s.options.encode(), Object: object, InlineData: s.inlineData, Stripe: s.stripe, UploadId: s.uploadID}
+	commit.Receipt = []byte(options.Receipt)
 	if s.part != nil {
 		commit.Parts = []*protocol.Part{s.part}
 	}

@@ -156,6 +156,8 @@ type CompleteOptions struct {
 	Identity
 	Condition
 	ETag string
+	// Receipt is as in CommitOptions.
+	Receipt string
 	// These replace those of CreateUpload. If both metadata maps, or Tags, are empty, the
 	// object keeps the upload's, which the returned ObjectInfo does not show.
 	UserMetadata, SystemMetadata, Tags map[string]string
@@ -179,6 +181,7 @@ func (c *Client) CompleteUpload(ctx context.Context, bucket, key, uploadID strin
 			return err
 		}
 		commit := &protocol.Commit{Write: c.newWrite(options.Identity), Condition: options.encode(), Object: object, UploadId: uploadID}
+		commit.Receipt = []byte(options.Receipt)
 		for _, part := range parts {
 			object.Size += uint64(part.Size)
 			commit.Parts = append(commit.Parts, &protocol.Part{Number: uint32(part.Number), PartId: part.ID[:]})

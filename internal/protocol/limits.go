@@ -14,6 +14,8 @@ const (
 	// MaxStripeFragments bounds k+m.
 	MaxStripeFragments = 32
 	MaxInlineBytes     = 16 << 10
+	// MaxReceiptBytes bounds Commit.receipt.
+	MaxReceiptBytes = 512
 	// MaxAttributesBytes bounds encoded Attributes, and encoded Tags.
 	MaxAttributesBytes = 16 << 10
 	MaxETagBytes       = 128

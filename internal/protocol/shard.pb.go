@@ -551,7 +551,9 @@ type Commit struct {
 	Stripe     *Stripe `protobuf:"bytes,5,opt,name=stripe,proto3" json:"stripe,omitempty"`
 	UploadId   []byte  `protobuf:"bytes,6,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	// In ascending order of number; only number and part_id are read.
-	Parts         []*Part `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
+	Parts []*Part `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Opaque to the shard. From revision 1 it is recorded in the outcome.
+	Receipt       []byte `protobuf:"bytes,8,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,6 +633,13 @@ func (x *Commit) GetUploadId() []byte {
 func (x *Commit) GetParts() []*Part {
 	if x != nil {
 		return x.Parts
+	}
+	return nil
+}
+
+func (x *Commit) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
 	}
 	return nil
 }
@@ -1795,7 +1804,7 @@ const file_shard_proto_rawDesc = "" +
 	"\rCommandResult\x12$\n" +
 	"\x05error\x18\x01 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x10.cpstore.OutcomeR\aoutcome\x12/\n" +
-	"\x06lookup\x18\x03 \x01(\v2\x17.cpstore.LookupResponseR\x06lookup\"\x95\x02\n" +
+	"\x06lookup\x18\x03 \x01(\v2\x17.cpstore.LookupResponseR\x06lookup\"\xaf\x02\n" +
 	"\x06Commit\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12'\n" +
@@ -1804,7 +1813,8 @@ const file_shard_proto_rawDesc = "" +
 	"inlineData\x12'\n" +
 	"\x06stripe\x18\x05 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12\x1b\n" +
 	"\tupload_id\x18\x06 \x01(\fR\buploadId\x12#\n" +
-	"\x05parts\x18\a \x03(\v2\r.cpstore.PartR\x05parts\"`\n" +
+	"\x05parts\x18\a \x03(\v2\r.cpstore.PartR\x05parts\x12\x18\n" +
+	"\areceipt\x18\b \x01(\fR\areceipt\"`\n" +
 	"\x06Delete\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\"4\n" +

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
@@ -38,6 +39,12 @@ func (c *call) parseWriteCondition() (client.Condition, error) {
 		}
 	}
 	return condition, nil
+}
+
+// formatCondition is an input of write IDs and receipts, so its result must be the same in every release.
+func formatCondition(condition client.Condition) string {
+	return fmt.Sprintf("client.Condition{IfAbsent:%t, IfVersion:%#x, IfExists:%t, IfETag:%q, IfNotETag:%q}",
+		condition.IfAbsent, condition.IfVersion, condition.IfExists, condition.IfETag, condition.IfNotETag)
 }
 
 // parseWriteETag parses one ETag or "*".

@@ -68,12 +68,20 @@ func (c *call) copyObject() error {
 	if err != nil {
 		return err
 	}
-	info, err := c.storeCopy(options)
-	if options.Identity != (client.Identity{}) && isSourceUnusable(err) || isDerivedIDConflict(err, options.Identity) {
-		// An earlier try of this call may have committed before the source changed.
-		if recorded, isRecorded, lookupErr := c.findRecordedWrite(options.Identity, options.Condition); isRecorded || lookupErr != nil {
-			info, err = recorded, lookupErr
-		}
+	sourceBucket, sourceKey, err := c.parseCopySource()
+	if err != nil {
+		return err
+	}
+	write := repeatableWrite{
+		identity:      options.Identity,
+		condition:     options.Condition,
+		requestDigest: c.computeRequestDigest(formatCondition(options.Condition), sourceBucket, sourceKey),
+		// The ETag of a copy is an MD5, without the suffix of multipart and native objects.
+		isPossibleETag: func(etag string) bool { return !strings.Contains(etag, "-") },
+	}
+	info, err := c.storeCopy(options, write.requestDigest)
+	if err != nil {
+		info, err = c.findFirstResult(write, err)
 	}
 	if err != nil {
 		return err
@@ -87,11 +95,7 @@ func (c *call) copyObject() error {
 	return c.writeXML(result)
 }
 
-func isSourceUnusable(err error) bool {
-	return errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrBucketNotFound) || errors.Is(err, apierror.PreconditionFailed)
-}
-
-func (c *call) storeCopy(options client.PutOptions) (client.ObjectInfo, error) {
+func (c *call) storeCopy(options client.PutOptions, requestDigest string) (client.ObjectInfo, error) {
 	replacesMetadata, metadataErr := c.parseDirective("X-Amz-Metadata-Directive")
 	replacesTags, tagsErr := c.parseDirective("X-Amz-Tagging-Directive")
 	declared, checksumErr := c.parseChecksum()
@@ -128,7 +132,7 @@ func (c *call) storeCopy(options client.PutOptions) (client.ObjectInfo, error) {
 		return client.ObjectInfo{}, err
 	}
 	defer body.close()
-	return c.storeObject(body, options)
+	return c.storeObject(body, options, requestDigest)
 }
 
 func (c *call) parseDirective(headerName string) (isReplace bool, err error) {
@@ -164,7 +168,8 @@ func (c *call) copyPart() error {
 		return err
 	}
 	defer body.close()
-	part, err := c.storePart(partNumber, body)
+	source := encodePartSource(reader.Info(), requested != nil)
+	part, err := c.storePart(partNumber, body, map[string]string{partSourceKey: source})
 	if err != nil {
 		return err
 	}

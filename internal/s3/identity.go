@@ -33,6 +33,7 @@ func (c *call) parseIdentity() (client.Identity, error) {
 	return client.Identity{}, nil
 }
 
+// deriveIdentity must give the same key in every release, since a retry may reach an upgraded gateway.
 func (c *call) deriveIdentity(elements ...string) client.Identity {
 	return client.Identity{IdempotencyKey: "s3\n" + c.operation.name + "\n" + strings.Join(elements, "\n"), IssuedAt: c.getIssueTime()}
 }
@@ -65,7 +66,15 @@ func (c *call) settleWrite(key string, identity client.Identity, err error) (cli
 	if outcome.Kind == client.OutcomePreconditionFailed {
 		cause = client.ErrPreconditionFailed
 	}
-	return outcome, &client.Error{Operation: "resolve", Bucket: c.bucket, Key: key, WriteID: outcome.WriteID, CurrentVersion: outcome.PreviousVersion, Err: cause}
+	return outcome, c.newOutcomeError(key, outcome, cause)
+}
+
+// newOutcomeError reports a write whose recorded outcome is not a commit.
+func (c *call) newOutcomeError(key string, outcome client.Outcome, cause error) error {
+	return &client.Error{
+		Operation: "commit", Bucket: c.bucket, Key: key,
+		WriteID: outcome.WriteID, CurrentVersion: outcome.PreviousVersion, Err: cause,
+	}
 }
 
 // convertAbsentKey turns a put's failed If-Match on an absent key into NoSuchKey, as in Amazon S3.
@@ -75,34 +84,6 @@ func convertAbsentKey(err error, condition client.Condition) error {
 		return apierror.NoSuchKey.Errorf("If-Match was given, but the key does not exist")
 	}
 	return err
-}
-
-// isDerivedIDConflict reports a conflict that comes from changed stored inputs. A conflict
-// under an explicit write ID may instead be the caller's reuse of that ID, so it is an error.
-func isDerivedIDConflict(err error, identity client.Identity) bool {
-	return identity.IdempotencyKey != "" && errors.Is(err, client.ErrWriteIDConflict)
-}
-
-// findRecordedWrite returns the result of an earlier try of this write, whose inputs
-// may be gone or changed. isRecorded is false if there was none. If the version
-// has since been replaced, info holds only Version, WriteID and ModifiedAt.
-func (c *call) findRecordedWrite(identity client.Identity, condition client.Condition) (info client.ObjectInfo, isRecorded bool, err error) {
-	outcome, err := c.Client.GetOutcome(c.ctx, c.bucket, c.key, identity)
-	switch {
-	case err != nil:
-		return info, false, err
-	case outcome.Kind == client.OutcomePreconditionFailed:
-		return info, true, convertAbsentKey(&client.Error{Operation: "commit", Bucket: c.bucket, Key: c.key, WriteID: outcome.WriteID,
-			CurrentVersion: outcome.PreviousVersion, Err: client.ErrPreconditionFailed}, condition)
-	case outcome.Kind != client.OutcomeCommitted:
-		return info, false, nil
-	}
-	if info, err = c.Client.Stat(c.ctx, c.bucket, c.key); err == nil && info.Version == outcome.Version {
-		return info, true, nil
-	} else if err != nil && !errors.Is(err, client.ErrNotFound) {
-		return info, true, err
-	}
-	return client.ObjectInfo{Version: outcome.Version, WriteID: outcome.WriteID, ModifiedAt: outcome.ModifiedAt}, true, nil
 }
 
 func (c *call) setVersionHeaders(version uint64, writeID client.WriteID) {

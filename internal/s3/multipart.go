@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"encoding/xml"
+	"maps"
 	"net/http"
 	"strconv"
 
@@ -103,7 +104,7 @@ func (c *call) uploadPart() error {
 		return err
 	}
 	defer body.close()
-	part, err := c.storePart(partNumber, body)
+	part, err := c.storePart(partNumber, body, map[string]string{})
 	if err != nil {
 		return err
 	}
@@ -114,7 +115,8 @@ func (c *call) uploadPart() error {
 }
 
 // storePart stages body, verifies it, and only then makes it the upload's part.
-func (c *call) storePart(partNumber int, body *content) (client.PartInfo, error) {
+// It adds the part's checksum to systemMetadata.
+func (c *call) storePart(partNumber int, body *content, systemMetadata map[string]string) (client.PartInfo, error) {
 	staged, err := c.Client.StagePart(c.ctx, c.bucket, c.key, c.getUploadID(), partNumber, body, client.PartOptions{Size: body.getStageSize()})
 	if err != nil {
 		return client.PartInfo{}, err
@@ -123,7 +125,8 @@ func (c *call) storePart(partNumber int, body *content) (client.PartInfo, error)
 	if err != nil {
 		return client.PartInfo{}, err
 	}
-	return staged.Finish(c.ctx, verified)
+	maps.Copy(systemMetadata, verified.SystemMetadata)
+	return staged.Finish(c.ctx, client.CommitOptions{ETag: verified.ETag, SystemMetadata: systemMetadata})
 }
 
 func (c *call) abortUpload() error {

@@ -48,19 +48,24 @@ func (c *call) completeUpload() error {
 	if err != nil {
 		return err
 	}
+	fingerprint := request.computeFingerprint()
 	if identity.WriteID.IsZero() {
 		// Every repetition of the request is the same write, whichever SDK call it belongs to.
-		identity = c.deriveIdentity(c.getUploadID(), request.computeFingerprint())
+		identity = c.deriveIdentity(c.getUploadID(), fingerprint)
 	}
-	info, err := c.commitUpload(request, identity)
+	write := repeatableWrite{
+		identity:       identity,
+		condition:      request.condition,
+		requestDigest:  c.computeRequestDigest(c.getUploadID(), fingerprint),
+		isPossibleETag: func(etag string) bool { return etag == request.computeETag() },
+	}
+	info, err := c.commitUpload(request, write)
 	// The commit refuses a part that was replaced after it was listed. The replacement may have the same ETag.
 	for tryCount := 1; errors.Is(err, client.ErrInvalidPart) && tryCount < maxCompletionTries; tryCount++ {
-		info, err = c.commitUpload(request, identity)
+		info, err = c.commitUpload(request, write)
 	}
-	if isDerivedIDConflict(err, identity) || errors.Is(err, client.ErrUploadNotFound) {
-		if recorded, isRecorded, lookupErr := c.findRecordedWrite(identity, request.condition); isRecorded || lookupErr != nil {
-			info, err = recorded, lookupErr
-		}
+	if err != nil {
+		info, err = c.findFirstResult(write, err)
 	}
 	if errors.Is(err, client.ErrInvalidPart) {
 		return apierror.SlowDown.Errorf("a part was replaced during each of %d tries to commit", maxCompletionTries)
@@ -119,12 +124,17 @@ func (c *call) parseCompletion() (*completion, error) {
 	return request, nil
 }
 
-// computeFingerprint digests every field of the request.
+// computeFingerprint digests every field of the request. The write ID is derived from it, so the
+// encoding must be the same in every release and must not depend on the declaration of any type.
 func (r *completion) computeFingerprint() string {
 	fingerprint := sha256.New()
-	fmt.Fprintf(fingerprint, "%#v %q %q %q\n", r.condition, r.declared.value, r.checksumType, r.sizeText)
+	fmt.Fprintf(fingerprint, "%s %q %q %q\n", formatCondition(r.condition), r.declared.value, r.checksumType, r.sizeText)
 	for _, part := range r.Parts {
-		fmt.Fprintf(fingerprint, "%d %q %q\n", part.PartNumber, part.ETag, part.Checksums)
+		elements := make([]string, len(part.Checksums))
+		for index, element := range part.Checksums {
+			elements[index] = fmt.Sprintf("{{%q %q} %q}", element.XMLName.Space, element.XMLName.Local, element.Value)
+		}
+		fmt.Fprintf(fingerprint, "%d %q [%s]\n", part.PartNumber, part.ETag, strings.Join(elements, " "))
 	}
 	return hex.EncodeToString(fingerprint.Sum(nil))
 }
@@ -143,7 +153,7 @@ func (r *completion) computeETag() string {
 }
 
 // commitUpload checks the request against the stored parts, and commits exactly those.
-func (c *call) commitUpload(request *completion, identity client.Identity) (client.ObjectInfo, error) {
+func (c *call) commitUpload(request *completion, write repeatableWrite) (client.ObjectInfo, error) {
 	upload, storedParts, err := c.Client.ListAllParts(c.ctx, c.bucket, c.key, c.getUploadID())
 	if err != nil {
 		return client.ObjectInfo{}, err
@@ -152,14 +162,19 @@ func (c *call) commitUpload(request *completion, identity client.Identity) (clie
 	if err != nil {
 		return client.ObjectInfo{}, err
 	}
+	if err := checkPartSources(parts); err != nil {
+		return client.ObjectInfo{}, err
+	}
 	systemMetadata := map[string]string{}
 	maps.Copy(systemMetadata, upload.SystemMetadata)
 	if err := request.addChecksum(systemMetadata, parts); err != nil {
 		return client.ObjectInfo{}, err
 	}
+	etag := request.computeETag()
 	return c.Client.CompleteUpload(c.ctx, c.bucket, c.key, c.getUploadID(), parts, client.CompleteOptions{
-		Identity: identity, Condition: request.condition, ETag: request.computeETag(),
+		Identity: write.identity, Condition: request.condition, ETag: etag,
 		UserMetadata: upload.UserMetadata, SystemMetadata: systemMetadata, Tags: upload.Tags,
+		Receipt: encodeReceipt(write.requestDigest, etag, systemMetadata),
 	})
 }
 

@@ -24,7 +24,12 @@ func (c *call) putObject() error {
 		return err
 	}
 	defer body.close()
-	info, err := c.storeObject(body, options)
+	var requestDigest string
+	if !options.WriteID.IsZero() {
+		// The receipt keeps a copy or a completion that reuses this write ID from passing for a retry.
+		requestDigest = c.computeRequestDigest()
+	}
+	info, err := c.storeObject(body, options, requestDigest)
 	if err != nil {
 		return err
 	}
@@ -47,8 +52,8 @@ func (c *call) parsePutOptions() (options client.PutOptions, err error) {
 	return options, err
 }
 
-// storeObject stages body, verifies it, and only then commits it.
-func (c *call) storeObject(body *content, options client.PutOptions) (client.ObjectInfo, error) {
+// storeObject stages body, verifies it, and only then commits it, with a receipt unless requestDigest is empty.
+func (c *call) storeObject(body *content, options client.PutOptions, requestDigest string) (client.ObjectInfo, error) {
 	options.Size = body.getStageSize()
 	staged, err := c.Client.Stage(c.ctx, c.bucket, c.key, body, options)
 	if err != nil {
@@ -58,11 +63,11 @@ func (c *call) storeObject(body *content, options client.PutOptions) (client.Obj
 	if err != nil {
 		return client.ObjectInfo{}, err
 	}
+	verified.Receipt = encodeReceipt(requestDigest, verified.ETag, verified.SystemMetadata)
 	info, err := staged.Commit(c.ctx, verified)
 	if err == nil {
 		return info, nil
 	}
 	outcome, err := c.settleWrite(c.key, options.Identity, err)
-	return client.ObjectInfo{Version: outcome.Version, WriteID: outcome.WriteID, ModifiedAt: outcome.ModifiedAt,
-		ETag: verified.ETag, SystemMetadata: verified.SystemMetadata}, convertAbsentKey(err, options.Condition)
+	return newCommittedInfo(outcome, verified.ETag, verified.SystemMetadata), convertAbsentKey(err, options.Condition)
 }

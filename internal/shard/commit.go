@@ -39,15 +39,23 @@ func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
 	previous := t.getVersion(t.command.BucketId, t.command.Key)
 	switch {
 	case !commit.Condition.IsMet(previous.GetObject()) || t.violatesWriteOnce(previous):
-		t.recordOutcome(write, fingerprint, newFailedOutcome(previous))
+		t.recordOutcome(write, fingerprint, t.addReceipt(newFailedOutcome(previous), commit))
 		t.releaseStagedContent(commit)
 	case isProbe(commit):
 		t.result.Outcome = &protocol.Outcome{PreviousVersion: previous.GetObject().GetVersion()}
 	default:
 		t.replaceVersion(previous, t.acceptContent(commit, completion))
-		t.recordOutcome(write, fingerprint, t.newCommittedOutcome(previous))
+		t.recordOutcome(write, fingerprint, t.addReceipt(t.newCommittedOutcome(previous), commit))
 	}
 	return nil
+}
+
+// addReceipt returns outcome with the commit's receipt. Replicas of revision 0 record none.
+func (t *transaction) addReceipt(outcome *protocol.Outcome, commit *protocol.Commit) *protocol.Outcome {
+	if t.command.Revision >= protocol.Revision1 {
+		outcome.Receipt = commit.Receipt
+	}
+	return outcome
 }
 
 // checkContent fences a commit. For an upload it returns the parts to install.

@@ -147,6 +147,10 @@ func validateCommit(command *protocol.Command, commit *protocol.Commit) error {
 	if object == nil || object.Size > protocol.MaxObjectBytes {
 		return newInvalidError("commit has no object, or its size %d exceeds %d", object.GetSize(), protocol.MaxObjectBytes)
 	}
+	// Replicas of revision 0 ignore the receipt.
+	if command.Revision >= protocol.Revision1 && len(commit.Receipt) > protocol.MaxReceiptBytes {
+		return validateLength("receipt", len(commit.Receipt), protocol.MaxReceiptBytes)
+	}
 	return cmp.Or(validateWrite(commit.Write), validateCondition(commit.Condition), validateDigests(object.Checksum, object.Etag),
 		validateMetadata(object.Attributes, object.Tags), validateContent(command, commit))
 }
