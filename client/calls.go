@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/readsession"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
@@ -149,6 +150,7 @@ func (c *Client) queryShard(ctx context.Context, t target, method protocol.Metho
 func (c *Client) proposeCommand(ctx context.Context, t target, command *protocol.Command, undecided error) (*protocol.CommandResult, error) {
 	command.BucketId, command.Key = t.bucketID, t.key
 	request, result := &protocol.ProposeRequest{ShardId: c.getShardID(t), Command: command}, &protocol.CommandResult{}
+	request.ReaderId = readsession.GetAccess(ctx).ReaderID
 	return result, c.callGroup(ctx, request.ShardId, rpc.Request{Method: protocol.Method_PROPOSE, Message: request, Response: result}, undecided)
 }
 

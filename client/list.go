@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/readsession"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
@@ -72,6 +73,7 @@ func (c *Client) ListPage(ctx context.Context, bucket string, options ListOption
 		entries, isTruncated, err := mergeShardPages(ctx, c, bucketID, limit, compareEntries, func(ctx context.Context, address string, shardIDs []uint32) (shardPage[*protocol.ListEntry], error) {
 			request := &protocol.ListObjectsRequest{
 				ShardIds: shardIDs, BucketId: bucketID, Prefix: options.Prefix, Start: start, Delimiter: options.Delimiter, Limit: uint32(limit),
+				ReaderId: readsession.GetAccess(ctx).ReaderID,
 			}
 			response := &protocol.ListObjectsResponse{}
 			_, err := c.router.Pool().Call(ctx, address, rpc.Request{Method: protocol.Method_LIST_OBJECTS, Message: request, Response: response})

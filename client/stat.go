@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/readsession"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
@@ -27,8 +28,11 @@ func (c *Client) lookUpKey(ctx context.Context, t target, request *protocol.Look
 	return response, c.callGroup(ctx, c.getShardID(t), call, ErrUnavailable)
 }
 
-// lookUpInfo is lookUpKey with a decoded description.
+// lookUpInfo is lookUpKey with a decoded description. Unlike a lease renewal, it is a step of a read session.
 func (c *Client) lookUpInfo(ctx context.Context, t target, request *protocol.LookupRequest) (ObjectInfo, *protocol.LookupResponse, error) {
+	access := readsession.GetAccess(ctx)
+	request.ReaderId = access.ReaderID
+	request.ReadStep = access.Step
 	response, err := c.lookUpKey(ctx, t, request)
 	if err != nil {
 		return ObjectInfo{}, nil, err

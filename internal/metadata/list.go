@@ -52,7 +52,11 @@ func (s *Server) handleListObjects(ctx context.Context, call *rpc.Call, request 
 	for _, iterator := range iterators {
 		err = cmp.Or(err, iterator.Close())
 	}
-	return response, checkResults(reads, err)
+	err = checkResults(reads, err)
+	if err == nil && request.ReaderId != 0 {
+		s.readSessions.recordListing(request, response.Entries)
+	}
+	return response, err
 }
 
 // mergeObjects returns the first entries of the merged iterators. It decodes only the objects that it returns,

@@ -84,6 +84,7 @@ type Server struct {
 	// queryMutex orders the admission of queries against the wait for workers.
 	queryMutex      sync.Mutex
 	lookupQueue     lookupQueue
+	readSessions    *readSessions
 	waiterCount     atomic.Int64
 	deleteSlots     *semaphore.Weighted
 	deletingDiskIDs sync.Map
@@ -92,11 +93,12 @@ type Server struct {
 // Start recovers the local store and returns. The server then forms or joins the cluster in the background.
 func Start(ctx context.Context, options Options) (*Server, error) {
 	s := &Server{
-		options:     options,
-		transport:   raftTransport{router: options.Router, pool: options.Router.Pool().Fork()},
-		done:        make(chan struct{}),
-		shardsByID:  map[uint32]*shardState{},
-		deleteSlots: semaphore.NewWeighted(maxConcurrentDeletes),
+		options:      options,
+		transport:    raftTransport{router: options.Router, pool: options.Router.Pool().Fork()},
+		done:         make(chan struct{}),
+		shardsByID:   map[uint32]*shardState{},
+		readSessions: newReadSessions(options.Router.View, options.CacheBytes),
+		deleteSlots:  semaphore.NewWeighted(maxConcurrentDeletes),
 	}
 	s.lookupQueue.wakeUp.L = &s.lookupQueue.mutex
 	var err error
@@ -161,6 +163,7 @@ func (s *Server) run() error {
 		s.workers.Go(s.runLookupWorker)
 	}
 	s.workers.Go(s.runMaintenance)
+	s.workers.Go(func() { s.readSessions.runReplication(s.ctx, s.options.Router.Pool(), nodeID) })
 	s.registerHandlers()
 	s.options.Agent.StartHeartbeats(nodeID, s.fillHeartbeat)
 	s.isServing.Store(true)
@@ -182,6 +185,7 @@ func (s *Server) registerHandlers() {
 	rpc.HandleAsync(server, protocol.Method_RAFT_MESSAGES, rpc.AccessNode, s.handleRaftMessages)
 	rpc.HandleAsync(server, protocol.Method_PROPOSE, rpc.AccessKey, s.handlePropose)
 	rpc.HandleAsync(server, protocol.Method_LOOKUP, rpc.AccessKey, s.handleLookup)
+	rpc.HandleAsync(server, protocol.Method_COPY_READ_SESSIONS, rpc.AccessNode, s.readSessions.handleCopy)
 	rpc.Handle(server, protocol.Method_RAFT_SNAPSHOT, rpc.AccessNode, trackHandler(s, s.handleRaftSnapshot))
 	rpc.Handle(server, protocol.Method_LIST_OBJECTS, rpc.AccessKey, trackHandler(s, s.handleListObjects))
 	rpc.Handle(server, protocol.Method_LIST_UPLOADS, rpc.AccessKey, trackHandler(s, s.handleListUploads))

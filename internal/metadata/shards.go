@@ -93,6 +93,9 @@ func (s *Server) handleLeaderChange(groupID uint32, isLeader bool) {
 	if state := s.getShardState(groupID); state.isLeader() != isLeader {
 		state.leadershipChangeCount.Add(1)
 		state.waiters.wakeAll()
+		if !isLeader {
+			s.readSessions.queueShard(groupID)
+		}
 	}
 }
 

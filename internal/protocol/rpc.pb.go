@@ -45,10 +45,11 @@ const (
 	Method_REPORT_FRAGMENTS Method = 27
 	Method_CHECK_SHARD      Method = 28
 	// Every metadata server.
-	Method_WATCH_MAP     Method = 40 // Returns ClusterMap.
-	Method_RAFT_MESSAGES Method = 41 // One-way; the payload is a multiraft batch.
-	Method_RAFT_SNAPSHOT Method = 42 // The payload is a multiraft snapshot chunk.
-	Method_GET_GENESIS   Method = 43
+	Method_WATCH_MAP          Method = 40 // Returns ClusterMap.
+	Method_RAFT_MESSAGES      Method = 41 // One-way; the payload is a multiraft batch.
+	Method_RAFT_SNAPSHOT      Method = 42 // The payload is a multiraft snapshot chunk.
+	Method_GET_GENESIS        Method = 43
+	Method_COPY_READ_SESSIONS Method = 47 // One-way.
 	// Every node.
 	Method_GET_WITNESS   Method = 50
 	Method_GET_HEARTBEAT Method = 51 // Takes Empty; returns HeartbeatRequest.
@@ -89,6 +90,7 @@ var (
 		41: "RAFT_MESSAGES",
 		42: "RAFT_SNAPSHOT",
 		43: "GET_GENESIS",
+		47: "COPY_READ_SESSIONS",
 		50: "GET_WITNESS",
 		51: "GET_HEARTBEAT",
 		60: "GET_MAP",
@@ -124,6 +126,7 @@ var (
 		"RAFT_MESSAGES":      41,
 		"RAFT_SNAPSHOT":      42,
 		"GET_GENESIS":        43,
+		"COPY_READ_SESSIONS": 47,
 		"GET_WITNESS":        50,
 		"GET_HEARTBEAT":      51,
 		"GET_MAP":            60,
@@ -482,7 +485,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05proof\x18\x04 \x01(\fR\x05proof\x12$\n" +
-	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error*\xd7\x04\n" +
+	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error*\xef\x04\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -505,7 +508,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\tWATCH_MAP\x10(\x12\x11\n" +
 	"\rRAFT_MESSAGES\x10)\x12\x11\n" +
 	"\rRAFT_SNAPSHOT\x10*\x12\x0f\n" +
-	"\vGET_GENESIS\x10+\x12\x0f\n" +
+	"\vGET_GENESIS\x10+\x12\x16\n" +
+	"\x12COPY_READ_SESSIONS\x10/\x12\x0f\n" +
 	"\vGET_WITNESS\x102\x12\x11\n" +
 	"\rGET_HEARTBEAT\x103\x12\v\n" +
 	"\aGET_MAP\x10<\x12\x11\n" +

@@ -21,6 +21,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ReadStep is what a lookup does to a read session.
+type ReadStep int32
+
+const (
+	ReadStep_READ_STEP_NONE ReadStep = 0
+	// Starts the session, or moves it to the current version.
+	ReadStep_READ_STEP_OPEN ReadStep = 1
+	// Fails with PRECONDITION_FAILED if the session has another content than the current version.
+	ReadStep_READ_STEP_CONTINUE ReadStep = 2
+	// Like READ_STEP_CONTINUE, but starts the session if there is none.
+	ReadStep_READ_STEP_CONTINUE_OR_OPEN ReadStep = 3
+)
+
+// Enum value maps for ReadStep.
+var (
+	ReadStep_name = map[int32]string{
+		0: "READ_STEP_NONE",
+		1: "READ_STEP_OPEN",
+		2: "READ_STEP_CONTINUE",
+		3: "READ_STEP_CONTINUE_OR_OPEN",
+	}
+	ReadStep_value = map[string]int32{
+		"READ_STEP_NONE":             0,
+		"READ_STEP_OPEN":             1,
+		"READ_STEP_CONTINUE":         2,
+		"READ_STEP_CONTINUE_OR_OPEN": 3,
+	}
+)
+
+func (x ReadStep) Enum() *ReadStep {
+	p := new(ReadStep)
+	*p = x
+	return p
+}
+
+func (x ReadStep) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReadStep) Descriptor() protoreflect.EnumDescriptor {
+	return file_shard_proto_enumTypes[0].Descriptor()
+}
+
+func (ReadStep) Type() protoreflect.EnumType {
+	return &file_shard_proto_enumTypes[0]
+}
+
+func (x ReadStep) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReadStep.Descriptor instead.
+func (ReadStep) EnumDescriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{0}
+}
+
 // Command is one entry of a shard's log.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1590,7 +1646,10 @@ type LookupRequest struct {
 	IncludeParts bool `protobuf:"varint,7,opt,name=include_parts,json=includeParts,proto3" json:"include_parts,omitempty"`
 	// If set, the server replies without confirming that it still leads. The reply may
 	// be stale and grants no lease, so it only tells a client what to prefetch.
-	IsHint        bool `protobuf:"varint,8,opt,name=is_hint,json=isHint,proto3" json:"is_hint,omitempty"`
+	IsHint bool `protobuf:"varint,8,opt,name=is_hint,json=isHint,proto3" json:"is_hint,omitempty"`
+	// If set, the leader applies read_step to this reader's session of the key; see package readsession.
+	ReaderId      uint64   `protobuf:"fixed64,9,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
+	ReadStep      ReadStep `protobuf:"varint,10,opt,name=read_step,json=readStep,proto3,enum=cpstore.ReadStep" json:"read_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1679,6 +1738,20 @@ func (x *LookupRequest) GetIsHint() bool {
 		return x.IsHint
 	}
 	return false
+}
+
+func (x *LookupRequest) GetReaderId() uint64 {
+	if x != nil {
+		return x.ReaderId
+	}
+	return 0
+}
+
+func (x *LookupRequest) GetReadStep() ReadStep {
+	if x != nil {
+		return x.ReadStep
+	}
+	return ReadStep_READ_STEP_NONE
 }
 
 // LookupResponse grants a read lease, counted from when the request was sent.
@@ -1880,7 +1953,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x10removed_disk_ids\x18\x02 \x03(\rR\x0eremovedDiskIds\"M\n" +
 	"\x12AcknowledgeDeletes\x12\x19\n" +
 	"\bdisk_ids\x18\x01 \x03(\rR\adiskIds\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xea\x01\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xb7\x02\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -1889,14 +1962,22 @@ const file_shard_proto_rawDesc = "" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12#\n" +
 	"\rafter_version\x18\x06 \x01(\x04R\fafterVersion\x12#\n" +
 	"\rinclude_parts\x18\a \x01(\bR\fincludeParts\x12\x17\n" +
-	"\ais_hint\x18\b \x01(\bR\x06isHint\"\xcf\x01\n" +
+	"\ais_hint\x18\b \x01(\bR\x06isHint\x12\x1b\n" +
+	"\treader_id\x18\t \x01(\x06R\breaderId\x12.\n" +
+	"\tread_step\x18\n" +
+	" \x01(\x0e2\x11.cpstore.ReadStepR\breadStep\"\xcf\x01\n" +
 	"\x0eLookupResponse\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12\x1f\n" +
 	"\vinline_data\x18\x03 \x01(\fR\n" +
 	"inlineData\x12#\n" +
 	"\x05parts\x18\x04 \x03(\v2\r.cpstore.PartR\x05parts\x12#\n" +
-	"\rtags_revision\x18\x05 \x01(\x04R\ftagsRevisionB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\rtags_revision\x18\x05 \x01(\x04R\ftagsRevision*j\n" +
+	"\bReadStep\x12\x12\n" +
+	"\x0eREAD_STEP_NONE\x10\x00\x12\x12\n" +
+	"\x0eREAD_STEP_OPEN\x10\x01\x12\x16\n" +
+	"\x12READ_STEP_CONTINUE\x10\x02\x12\x1e\n" +
+	"\x1aREAD_STEP_CONTINUE_OR_OPEN\x10\x03B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_shard_proto_rawDescOnce sync.Once
@@ -1910,83 +1991,86 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
+var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_shard_proto_goTypes = []any{
-	(*Command)(nil),            // 0: cpstore.Command
-	(*BucketStamp)(nil),        // 1: cpstore.BucketStamp
-	(*CommandResult)(nil),      // 2: cpstore.CommandResult
-	(*Commit)(nil),             // 3: cpstore.Commit
-	(*Delete)(nil),             // 4: cpstore.Delete
-	(*ResolveWrite)(nil),       // 5: cpstore.ResolveWrite
-	(*CreateUpload)(nil),       // 6: cpstore.CreateUpload
-	(*AttachAttempt)(nil),      // 7: cpstore.AttachAttempt
-	(*FinishPart)(nil),         // 8: cpstore.FinishPart
-	(*RenewUpload)(nil),        // 9: cpstore.RenewUpload
-	(*AbortUpload)(nil),        // 10: cpstore.AbortUpload
-	(*SetTags)(nil),            // 11: cpstore.SetTags
-	(*ExtendRead)(nil),         // 12: cpstore.ExtendRead
-	(*AbortAttempts)(nil),      // 13: cpstore.AbortAttempts
-	(*ReplaceFragments)(nil),   // 14: cpstore.ReplaceFragments
-	(*SealBucket)(nil),         // 15: cpstore.SealBucket
-	(*SyncBucket)(nil),         // 16: cpstore.SyncBucket
-	(*UnsealBucket)(nil),       // 17: cpstore.UnsealBucket
-	(*Tick)(nil),               // 18: cpstore.Tick
-	(*FenceDisks)(nil),         // 19: cpstore.FenceDisks
-	(*AcknowledgeDeletes)(nil), // 20: cpstore.AcknowledgeDeletes
-	(*LookupRequest)(nil),      // 21: cpstore.LookupRequest
-	(*LookupResponse)(nil),     // 22: cpstore.LookupResponse
-	(*Error)(nil),              // 23: cpstore.Error
-	(*Outcome)(nil),            // 24: cpstore.Outcome
-	(*Write)(nil),              // 25: cpstore.Write
-	(*Condition)(nil),          // 26: cpstore.Condition
-	(*Object)(nil),             // 27: cpstore.Object
-	(*Stripe)(nil),             // 28: cpstore.Stripe
-	(*Part)(nil),               // 29: cpstore.Part
-	(*Upload)(nil),             // 30: cpstore.Upload
+	(ReadStep)(0),              // 0: cpstore.ReadStep
+	(*Command)(nil),            // 1: cpstore.Command
+	(*BucketStamp)(nil),        // 2: cpstore.BucketStamp
+	(*CommandResult)(nil),      // 3: cpstore.CommandResult
+	(*Commit)(nil),             // 4: cpstore.Commit
+	(*Delete)(nil),             // 5: cpstore.Delete
+	(*ResolveWrite)(nil),       // 6: cpstore.ResolveWrite
+	(*CreateUpload)(nil),       // 7: cpstore.CreateUpload
+	(*AttachAttempt)(nil),      // 8: cpstore.AttachAttempt
+	(*FinishPart)(nil),         // 9: cpstore.FinishPart
+	(*RenewUpload)(nil),        // 10: cpstore.RenewUpload
+	(*AbortUpload)(nil),        // 11: cpstore.AbortUpload
+	(*SetTags)(nil),            // 12: cpstore.SetTags
+	(*ExtendRead)(nil),         // 13: cpstore.ExtendRead
+	(*AbortAttempts)(nil),      // 14: cpstore.AbortAttempts
+	(*ReplaceFragments)(nil),   // 15: cpstore.ReplaceFragments
+	(*SealBucket)(nil),         // 16: cpstore.SealBucket
+	(*SyncBucket)(nil),         // 17: cpstore.SyncBucket
+	(*UnsealBucket)(nil),       // 18: cpstore.UnsealBucket
+	(*Tick)(nil),               // 19: cpstore.Tick
+	(*FenceDisks)(nil),         // 20: cpstore.FenceDisks
+	(*AcknowledgeDeletes)(nil), // 21: cpstore.AcknowledgeDeletes
+	(*LookupRequest)(nil),      // 22: cpstore.LookupRequest
+	(*LookupResponse)(nil),     // 23: cpstore.LookupResponse
+	(*Error)(nil),              // 24: cpstore.Error
+	(*Outcome)(nil),            // 25: cpstore.Outcome
+	(*Write)(nil),              // 26: cpstore.Write
+	(*Condition)(nil),          // 27: cpstore.Condition
+	(*Object)(nil),             // 28: cpstore.Object
+	(*Stripe)(nil),             // 29: cpstore.Stripe
+	(*Part)(nil),               // 30: cpstore.Part
+	(*Upload)(nil),             // 31: cpstore.Upload
 }
 var file_shard_proto_depIdxs = []int32{
-	1,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
-	3,  // 1: cpstore.Command.commit:type_name -> cpstore.Commit
-	4,  // 2: cpstore.Command.delete:type_name -> cpstore.Delete
-	5,  // 3: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
-	6,  // 4: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
-	7,  // 5: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
-	8,  // 6: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
-	9,  // 7: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
-	10, // 8: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
-	11, // 9: cpstore.Command.set_tags:type_name -> cpstore.SetTags
-	12, // 10: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
-	13, // 11: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
-	14, // 12: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
-	15, // 13: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
-	17, // 14: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
-	18, // 15: cpstore.Command.tick:type_name -> cpstore.Tick
-	19, // 16: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
-	20, // 17: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
-	16, // 18: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
-	23, // 19: cpstore.CommandResult.error:type_name -> cpstore.Error
-	24, // 20: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	22, // 21: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
-	25, // 22: cpstore.Commit.write:type_name -> cpstore.Write
-	26, // 23: cpstore.Commit.condition:type_name -> cpstore.Condition
-	27, // 24: cpstore.Commit.object:type_name -> cpstore.Object
-	28, // 25: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	29, // 26: cpstore.Commit.parts:type_name -> cpstore.Part
-	25, // 27: cpstore.Delete.write:type_name -> cpstore.Write
-	26, // 28: cpstore.Delete.condition:type_name -> cpstore.Condition
-	25, // 29: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	30, // 30: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	28, // 31: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	29, // 32: cpstore.FinishPart.part:type_name -> cpstore.Part
-	28, // 33: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	27, // 34: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	28, // 35: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	29, // 36: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	2,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
+	4,  // 1: cpstore.Command.commit:type_name -> cpstore.Commit
+	5,  // 2: cpstore.Command.delete:type_name -> cpstore.Delete
+	6,  // 3: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
+	7,  // 4: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
+	8,  // 5: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
+	9,  // 6: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
+	10, // 7: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
+	11, // 8: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
+	12, // 9: cpstore.Command.set_tags:type_name -> cpstore.SetTags
+	13, // 10: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
+	14, // 11: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
+	15, // 12: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
+	16, // 13: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
+	18, // 14: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
+	19, // 15: cpstore.Command.tick:type_name -> cpstore.Tick
+	20, // 16: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
+	21, // 17: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
+	17, // 18: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
+	24, // 19: cpstore.CommandResult.error:type_name -> cpstore.Error
+	25, // 20: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	23, // 21: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	26, // 22: cpstore.Commit.write:type_name -> cpstore.Write
+	27, // 23: cpstore.Commit.condition:type_name -> cpstore.Condition
+	28, // 24: cpstore.Commit.object:type_name -> cpstore.Object
+	29, // 25: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	30, // 26: cpstore.Commit.parts:type_name -> cpstore.Part
+	26, // 27: cpstore.Delete.write:type_name -> cpstore.Write
+	27, // 28: cpstore.Delete.condition:type_name -> cpstore.Condition
+	26, // 29: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	31, // 30: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	29, // 31: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	30, // 32: cpstore.FinishPart.part:type_name -> cpstore.Part
+	29, // 33: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	0,  // 34: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
+	28, // 35: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	29, // 36: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	30, // 37: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -2021,13 +2105,14 @@ func file_shard_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_shard_proto_goTypes,
 		DependencyIndexes: file_shard_proto_depIdxs,
+		EnumInfos:         file_shard_proto_enumTypes,
 		MessageInfos:      file_shard_proto_msgTypes,
 	}.Build()
 	File_shard_proto = out.File

@@ -5,6 +5,7 @@
 package protocol
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -672,6 +673,8 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.AfterVersion = m.AfterVersion
 	r.IncludeParts = m.IncludeParts
 	r.IsHint = m.IsHint
+	r.ReaderId = m.ReaderId
+	r.ReadStep = m.ReadStep
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1773,6 +1776,12 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 		return false
 	}
 	if this.IsHint != that.IsHint {
+		return false
+	}
+	if this.ReaderId != that.ReaderId {
+		return false
+	}
+	if this.ReadStep != that.ReadStep {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3437,6 +3446,17 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadStep != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadStep))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.ReaderId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReaderId))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.IsHint {
 		i--
 		if m.IsHint {
@@ -4258,6 +4278,12 @@ func (m *LookupRequest) SizeVT() (n int) {
 	}
 	if m.IsHint {
 		n += 2
+	}
+	if m.ReaderId != 0 {
+		n += 9
+	}
+	if m.ReadStep != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadStep))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8189,6 +8215,35 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsHint = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReaderId", wireType)
+			}
+			m.ReaderId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReaderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadStep", wireType)
+			}
+			m.ReadStep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadStep |= ReadStep(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

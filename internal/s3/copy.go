@@ -48,7 +48,8 @@ func (c *call) openCopySource(requested *client.Range) (*client.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader, err := c.Client.Get(c.ctx, bucket, key, client.GetOptions{Range: requested})
+	ctx := c.newReadContext(c.selectCopyStep(requested))
+	reader, err := c.Client.Get(ctx, bucket, key, client.GetOptions{Range: requested})
 	if err != nil {
 		return nil, err
 	}

@@ -160,8 +160,10 @@ type rawConnection struct {
 	reader  *bufio.Reader
 }
 
-func (f *fixture) dial() *rawConnection {
-	connection, err := f.cluster.Network.Host("user").Dial(f.Context(), f.address)
+func (f *fixture) dial() *rawConnection { return f.dialFrom("user") }
+
+func (f *fixture) dialFrom(host string) *rawConnection {
+	connection, err := f.cluster.Network.Host(host).Dial(f.Context(), f.address)
 	require.NoError(f, err)
 	f.Cleanup(func() { connection.Close() })
 	return &rawConnection{connection, f, bufio.NewReader(connection)}

@@ -19,7 +19,8 @@ type selection struct {
 }
 
 func (c *call) headObject() error {
-	info, err := c.Client.StatWithOptions(c.ctx, c.bucket, c.key, client.StatOptions{IncludeParts: c.query.Has("partNumber")})
+	options := client.StatOptions{IncludeParts: c.query.Has("partNumber")}
+	info, err := c.Client.StatWithOptions(c.newOpenContext(), c.bucket, c.key, options)
 	if err != nil {
 		return err
 	}
@@ -33,11 +34,12 @@ func (c *call) headObject() error {
 func (c *call) getObject() error {
 	requested := parseRange(c.request.Header.Get("Range"))
 	options := client.GetOptions{Range: requested, IncludeParts: c.query.Has("partNumber")}
-	reader, err := c.Client.Get(c.ctx, c.bucket, c.key, options)
+	ctx := c.newReadContext(c.selectGetStep(requested))
+	reader, err := c.Client.Get(ctx, c.bucket, c.key, options)
 	if errors.Is(err, client.ErrInvalidRange) {
 		// Conditions take precedence over the range, and they need the object's attributes.
 		options.Range = nil
-		reader, err = c.Client.Get(c.ctx, c.bucket, c.key, options)
+		reader, err = c.Client.Get(ctx, c.bucket, c.key, options)
 	}
 	if err != nil {
 		return err

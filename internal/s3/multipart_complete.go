@@ -171,7 +171,7 @@ func (c *call) commitUpload(request *completion, write repeatableWrite) (client.
 		return client.ObjectInfo{}, err
 	}
 	etag := request.computeETag()
-	return c.Client.CompleteUpload(c.ctx, c.bucket, c.key, c.getUploadID(), parts, client.CompleteOptions{
+	return c.Client.CompleteUpload(c.newCommitContext(), c.bucket, c.key, c.getUploadID(), parts, client.CompleteOptions{
 		Identity: write.identity, Condition: request.condition, ETag: etag,
 		UserMetadata: upload.UserMetadata, SystemMetadata: systemMetadata, Tags: upload.Tags,
 		Receipt: encodeReceipt(write.requestDigest, etag, systemMetadata),

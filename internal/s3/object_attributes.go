@@ -30,7 +30,8 @@ type objectParts struct {
 
 func (c *call) getObjectAttributes() error {
 	names := strings.Join(c.request.Header.Values("X-Amz-Object-Attributes"), ",")
-	info, err := c.Client.StatWithOptions(c.ctx, c.bucket, c.key, client.StatOptions{IncludeParts: strings.Contains(names, "ObjectParts")})
+	options := client.StatOptions{IncludeParts: strings.Contains(names, "ObjectParts")}
+	info, err := c.Client.StatWithOptions(c.newOpenContext(), c.bucket, c.key, options)
 	if err != nil {
 		return err
 	}

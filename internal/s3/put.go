@@ -64,7 +64,7 @@ func (c *call) storeObject(body *content, options client.PutOptions, requestDige
 		return client.ObjectInfo{}, err
 	}
 	verified.Receipt = encodeReceipt(requestDigest, verified.ETag, verified.SystemMetadata)
-	info, err := staged.Commit(c.ctx, verified)
+	info, err := staged.Commit(c.newCommitContext(), verified)
 	if err == nil {
 		return info, nil
 	}

@@ -82,9 +82,14 @@ func newFixture(t *testing.T, cluster *testcluster.Cluster, store *client.Client
 	return f
 }
 
-func (f *fixture) findTool(relativePath string) string {
-	path, err := filepath.Abs(filepath.Join("..", "..", ".tools", relativePath))
+func (f *fixture) getToolsDirectory() string {
+	directory, err := filepath.Abs(filepath.Join("..", "..", ".tools"))
 	require.NoError(f, err)
+	return directory
+}
+
+func (f *fixture) findTool(relativePath string) string {
+	path := filepath.Join(f.getToolsDirectory(), relativePath)
 	require.FileExists(f, path, "run make test-clients")
 	return path
 }

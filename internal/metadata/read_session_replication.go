@@ -1,0 +1,142 @@
+package metadata
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/async"
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/readsession"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// A leader copies read sessions to the shard's other replicas, so that they outlive its leadership.
+// The messages are one-way, and no request waits for them.
+const (
+	// minSessionRoundInterval bounds the message rate, and under load the changes that a crash loses.
+	minSessionRoundInterval = 20 * time.Millisecond
+	// Changes beyond maxQueuedSessions in one round are not copied.
+	maxQueuedSessions     = 64 << 10
+	maxSessionsPerMessage = 4096
+)
+
+func (r *readSessions) queueSession(session readsession.Session) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.changedSessions) < maxQueuedSessions {
+		r.changedSessions = append(r.changedSessions, session)
+	}
+	async.Notify(r.hasWork)
+}
+
+// queueShard sends all of a shard's sessions, since its new leader may have just started.
+func (r *readSessions) queueShard(shardID uint32) {
+	if !r.hasTable.Load() {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.lostShardIDs = append(r.lostShardIDs, shardID)
+	async.Notify(r.hasWork)
+}
+
+// runReplication sends the queued sessions until ctx ends.
+func (r *readSessions) runReplication(ctx context.Context, pool *rpc.Pool, localNodeID uint32) {
+	for async.Sleep(ctx, minSessionRoundInterval) == nil {
+		select {
+		case <-r.hasWork:
+			r.sendQueuedSessions(pool, localNodeID)
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (r *readSessions) sendQueuedSessions(pool *rpc.Pool, localNodeID uint32) {
+	r.mutex.Lock()
+	changedSessions := r.changedSessions
+	lostShardIDs := r.lostShardIDs
+	r.changedSessions = nil
+	r.lostShardIDs = nil
+	r.mutex.Unlock()
+
+	view := r.getView()
+	if view.Settings().Revision == protocol.Revision0 {
+		return
+	}
+	sender := sessionSender{
+		pool:        pool,
+		view:        view,
+		localNodeID: localNodeID,
+		nowSeconds:  r.getTable().GetSeconds(),
+		batches:     map[uint32][]*protocol.ReadSession{},
+	}
+	for _, session := range changedSessions {
+		sender.addSession(session)
+	}
+	if len(lostShardIDs) > 0 {
+		for session := range r.getTable().ListSessions() {
+			if slices.Contains(lostShardIDs, uint32(session.ShardID)) {
+				sender.addSession(session)
+			}
+		}
+	}
+	for nodeID := range sender.batches {
+		sender.sendBatch(nodeID)
+	}
+}
+
+// sessionSender batches the sessions of one round by receiving node.
+type sessionSender struct {
+	pool        *rpc.Pool
+	view        *clustermap.View
+	localNodeID uint32
+	nowSeconds  uint32
+	batches     map[uint32][]*protocol.ReadSession
+}
+
+func (s *sessionSender) addSession(session readsession.Session) {
+	encoded := &protocol.ReadSession{
+		Id:               session.ID,
+		Version:          session.Version,
+		ContentHash:      session.ContentHash,
+		RemainingSeconds: max(session.ExpirySeconds, s.nowSeconds) - s.nowSeconds,
+		ShardId:          uint32(session.ShardID),
+		IsHighPriority:   session.IsHighPriority,
+	}
+	for _, replica := range s.view.Group(encoded.ShardId).GetReplicas() {
+		nodeID := replica.NodeID()
+		if nodeID == s.localNodeID {
+			continue
+		}
+		s.batches[nodeID] = append(s.batches[nodeID], encoded)
+		if len(s.batches[nodeID]) == maxSessionsPerMessage {
+			s.sendBatch(nodeID)
+		}
+	}
+}
+
+func (s *sessionSender) sendBatch(nodeID uint32) {
+	message := &protocol.CopyReadSessionsRequest{Sessions: s.batches[nodeID]}
+	delete(s.batches, nodeID)
+	if node := s.view.Node(nodeID); node != nil {
+		s.pool.Send(node.Address, rpc.Request{Method: protocol.Method_COPY_READ_SESSIONS, Message: message, IsBulk: true})
+	}
+}
+
+func (r *readSessions) handleCopy(call *rpc.Call, request *protocol.CopyReadSessionsRequest) {
+	table := r.getTable()
+	nowSeconds := table.GetSeconds()
+	for _, session := range request.Sessions {
+		table.Update(readsession.Session{
+			ID:             session.Id,
+			Version:        session.Version,
+			ContentHash:    session.ContentHash,
+			ExpirySeconds:  nowSeconds + session.RemainingSeconds,
+			ShardID:        uint16(session.ShardId),
+			IsHighPriority: session.IsHighPriority,
+		}, openRule)
+	}
+	call.Reply(nil)
+}

@@ -1,0 +1,35 @@
+// Package readsession keeps an S3 client from combining two versions of a key in one download.
+//
+// A client that reads an object with several range requests, and sends no If-Match, gives no sign that the
+// requests belong together. So the gateway names the reader and says whether a request opens the key or
+// continues in it. The shard's leader keeps a Session with the content that each reader last opened,
+// and refuses a continuation in any other content. It never serves an old version.
+//
+// Sessions are not in the log. Losing one lets a mixed download pass, and an outdated one causes a refusal.
+package readsession
+
+import (
+	"context"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Access describes a request to the shard's leader. The zero value takes part in no session.
+type Access struct {
+	ReaderID uint64
+	// Step applies to lookups only.
+	Step protocol.ReadStep
+}
+
+type contextKey struct{}
+
+// WithAccess makes package client send access with the first lookup, the listing or the commit of a call.
+func WithAccess(ctx context.Context, access Access) context.Context {
+	return context.WithValue(ctx, contextKey{}, access)
+}
+
+// GetAccess returns the value that was given to WithAccess, or the zero value.
+func GetAccess(ctx context.Context) Access {
+	access, _ := ctx.Value(contextKey{}).(Access)
+	return access
+}

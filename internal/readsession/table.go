@@ -1,0 +1,160 @@
+package readsession
+
+import (
+	"iter"
+	"sync"
+	"time"
+)
+
+const (
+	// IdleTimeout ends a session. A refused request does not count as activity.
+	IdleTimeout = time.Hour
+	// SessionBytes is the size of a Session.
+	SessionBytes = 32
+
+	sessionsPerSet = 16
+	// reservedLowPriorityCount is the number of low-priority sessions that a full set keeps.
+	reservedLowPriorityCount = 4
+)
+
+// Session is the content of one key that one reader has opened.
+type Session struct {
+	// ID is a uniformly distributed hash of the reader and the key.
+	ID      uint64
+	Version uint64
+	// ContentHash is equal for two versions with the same bytes, which a reader may combine.
+	ContentHash uint64
+	// ExpirySeconds is the value of Table.GetSeconds at which the session ends.
+	ExpirySeconds uint32
+	ShardID       uint16
+	// IsHighPriority marks a session that is likely to be continued. It is never cleared.
+	IsHighPriority bool
+}
+
+// Table is a set-associative cache of sessions, with a fixed size. It is safe for concurrent use.
+type Table struct {
+	startTime time.Time
+	sets      []sessionSet
+}
+
+type sessionSet struct {
+	mutex sync.Mutex
+	// An expired session is a free slot.
+	sessions [sessionsPerSet]Session
+}
+
+// NewTable returns a table for about capacity sessions.
+func NewTable(capacity int) *Table {
+	return &Table{startTime: time.Now(), sets: make([]sessionSet, max(capacity/sessionsPerSet, 1))}
+}
+
+// GetSeconds returns the monotonic age of the table.
+func (t *Table) GetSeconds() uint32 { return uint32(time.Since(t.startTime) / time.Second) }
+
+// Rule says how Table.Update treats the stored session.
+type Rule struct {
+	// MayCreate stores the session if the table has none with its ID.
+	MayCreate bool
+	// MayChangeContent accepts a content other than the stored one.
+	MayChangeContent bool
+}
+
+// Result is the effect of Table.Update.
+type Result int
+
+// The results of Table.Update.
+const (
+	Unchanged Result = iota
+	// Changed means that the session is new, or has a new version, expiry or priority for the same content.
+	Changed
+	// Reopened means that the session has moved to another content.
+	Reopened
+	// Refused means that the stored session has another content, and that the rule forbids a change.
+	Refused
+)
+
+// Update merges session into the stored session with the same ID, and returns the latter.
+// The higher version wins, so updates may arrive in any order.
+func (t *Table) Update(session Session, rule Rule) (Session, Result) {
+	nowSeconds := t.GetSeconds()
+	set := &t.sets[session.ID%uint64(len(t.sets))]
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	stored := set.findSession(session.ID, nowSeconds)
+	switch {
+	case stored == nil && rule.MayCreate:
+		*set.selectSlot(nowSeconds) = session
+		return session, Changed
+	case stored == nil:
+		return Session{}, Unchanged
+	case stored.ContentHash != session.ContentHash && !rule.MayChangeContent:
+		return *stored, Refused
+	}
+	previous := *stored
+	if session.Version > stored.Version {
+		stored.Version = session.Version
+		stored.ContentHash = session.ContentHash
+	}
+	stored.ExpirySeconds = max(stored.ExpirySeconds, session.ExpirySeconds)
+	stored.IsHighPriority = stored.IsHighPriority || session.IsHighPriority
+	if *stored == previous {
+		return previous, Unchanged
+	}
+	if stored.ContentHash != previous.ContentHash {
+		return *stored, Reopened
+	}
+	return *stored, Changed
+}
+
+// ListSessions iterates over the unexpired sessions. It holds no lock while it yields.
+func (t *Table) ListSessions() iter.Seq[Session] {
+	return func(yield func(Session) bool) {
+		nowSeconds := t.GetSeconds()
+		for index := range t.sets {
+			set := &t.sets[index]
+			set.mutex.Lock()
+			sessions := set.sessions
+			set.mutex.Unlock()
+			for _, session := range sessions {
+				if session.ExpirySeconds > nowSeconds && !yield(session) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *sessionSet) findSession(id uint64, nowSeconds uint32) *Session {
+	for index := range s.sessions {
+		session := &s.sessions[index]
+		if session.ID == id && session.ExpirySeconds > nowSeconds {
+			return session
+		}
+	}
+	return nil
+}
+
+// selectSlot returns a free slot, or the least recently used one of a priority. Sessions of either
+// priority cannot displace all of the other, so small gets at any rate evict no download in progress.
+func (s *sessionSet) selectSlot(nowSeconds uint32) *Session {
+	lowPriorityCount := 0
+	for index := range s.sessions {
+		session := &s.sessions[index]
+		if session.ExpirySeconds <= nowSeconds {
+			return session
+		}
+		if !session.IsHighPriority {
+			lowPriorityCount++
+		}
+	}
+	evictsHighPriority := lowPriorityCount <= reservedLowPriorityCount
+	var oldest *Session
+	for index := range s.sessions {
+		session := &s.sessions[index]
+		isOlder := oldest == nil || session.ExpirySeconds < oldest.ExpirySeconds
+		if session.IsHighPriority == evictsHighPriority && isOlder {
+			oldest = session
+		}
+	}
+	return oldest
+}
