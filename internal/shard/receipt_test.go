@@ -9,10 +9,10 @@ import (
 )
 
 func TestReceiptIsRecordedFromRevision1(t *testing.T) {
-	r := newReplica(t)
+	r := newReplicaAtRevision(t, protocol.Revision0)
 	applyPut := func(revision uint32, receiptBytes int) *protocol.CommandResult {
 		command := r.newPut("key")
-		command.Revision = revision
+		r.revision = revision
 		command.GetCommit().Receipt = make([]byte, receiptBytes)
 		return r.applyEntries(r.encodeCommand(command))[0]
 	}
