@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,31 +8,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestReadsAskOnePeerUntilItIsSilent(t *testing.T) {
+func TestSilentFollowerDelaysNoRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 3, 3, 1)
 		c.moveLeaders(1)
-		var requestCount atomic.Int32
-		var askedID, silentID atomic.Uint32
-		c.faults.Store(&networkFaults{isBlocked: func(_, toID uint32, batch []byte) bool {
-			if header, _, _ := parseBatch(batch); header.kind == kindConfirmRequest {
-				requestCount.Add(1)
-				askedID.Store(toID)
-			}
-			return toID == silentID.Load()
-		}})
-		for range 20 {
-			requestCount.Store(0)
-			if require.NoError(t, c.read(c.getHost(1), 0)); requestCount.Load() == 1 {
-				break
-			}
+		for _, silentID := range []uint32{2, 3, 2} {
+			c.isolate(silentID)
+			startTime := time.Now()
+			require.NoError(t, c.read(c.getHost(1), 0))
+			require.Equal(t, 2*networkDelay, time.Since(startTime))
 		}
-		require.EqualValues(t, 1, requestCount.Load())
-
-		silentID.Store(askedID.Load())
-		startTime := time.Now()
-		require.NoError(t, c.read(c.getHost(1), 0))
-		require.Less(t, time.Since(startTime), 4*hedgeDelay)
 	})
 }
 
