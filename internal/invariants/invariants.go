@@ -4,9 +4,12 @@ package invariants
 
 import "fmt"
 
+// Violation is the value with which Assert panics.
+type Violation string
+
 // Assert panics unless condition holds. Guard the call with Enabled, so that other builds compute no argument.
 func Assert(condition bool, format string, arguments ...any) {
 	if !condition {
-		panic("invariant violated: " + fmt.Sprintf(format, arguments...))
+		panic(Violation("invariant violated: " + fmt.Sprintf(format, arguments...)))
 	}
 }

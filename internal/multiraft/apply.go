@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/curlew-genomics/cpstore/internal/async"
+	"github.com/curlew-genomics/cpstore/internal/invariants"
 )
 
 const (
@@ -55,6 +56,9 @@ type applier struct {
 // dispatchEntries gives committed entries, which are in the local synced log, to an applier.
 func (l *eventLoop) dispatchEntries(g *group, entries []*raftpb.Entry, response *raftpb.Message) {
 	lastIndex := entries[len(entries)-1].GetIndex()
+	if invariants.Enabled {
+		g.assertDispatch(entries)
+	}
 	g.dispatchedIndex = lastIndex
 	if g.leadership != nil {
 		g.readIndex.Store(max(lastIndex, g.leadership.firstIndex))
@@ -198,10 +202,7 @@ func (a *applier) applyEntries(batch *pebble.Batch, task *applyTask) error {
 	g := task.group
 	task.results = make([]any, 0, len(task.proposals))
 	for _, entry := range task.entries {
-		if entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0 {
-			continue
-		}
-		result, err := g.stateMachine.Apply(batch, entry.GetIndex(), entry.Data)
+		result, err := a.applyEntry(batch, g, entry)
 		if err != nil {
 			return fmt.Errorf("apply entry %d of group %d: %w", entry.GetIndex(), g.GroupID, err)
 		}
@@ -212,6 +213,22 @@ func (a *applier) applyEntries(batch *pebble.Batch, task *applyTask) error {
 	last := task.entries[len(task.entries)-1]
 	a.encodedState = appliedState{last.GetIndex(), last.GetTerm(), task.configuration}.appendTo(a.encodedState[:0])
 	return batch.Set(g.appliedStateKey, a.encodedState, nil)
+}
+
+func (a *applier) applyEntry(batch *pebble.Batch, g *group, entry *raftpb.Entry) (result any, err error) {
+	switch {
+	case entry.GetType() == entryTypeComparison:
+		err = a.host.applyComparison(batch, g, entry.GetIndex(), entry.Data)
+	case entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0:
+		startOffset := batch.Len()
+		result, err = g.stateMachine.Apply(batch, entry.GetIndex(), entry.Data)
+		records := batch.Repr()[startOffset:]
+		g.comparison.addWrites(records)
+		if invariants.Enabled {
+			g.assertWrites(records)
+		}
+	}
+	return result, err
 }
 
 func (a *applier) deliverResults(tasks []*applyTask) {

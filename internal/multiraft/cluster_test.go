@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -44,6 +45,8 @@ type testCluster struct {
 	faults     atomic.Pointer[networkFaults]
 	deliveries sync.WaitGroup
 	sentBytes  atomic.Int64
+
+	isComparisonDisabled atomic.Bool
 
 	mutex sync.Mutex
 	// acknowledged maps each group's positions to the data that was acknowledged there.
@@ -130,7 +133,23 @@ func startCluster(t *testing.T, nodeCount, voterCount int, groupCount uint32) *t
 	return c
 }
 
+// listDivergences maps each node that reports a divergence to the leader's node.
+func (c *testCluster) listDivergences() map[uint32]uint32 {
+	leaderIDs := map[uint32]uint32{}
+	for _, node := range c.nodes {
+		if host := node.host.Load(); host != nil {
+			for _, status := range host.ListGroups() {
+				if replicaID := status.Divergence.LeaderReplicaID; replicaID != 0 {
+					leaderIDs[node.id] = getNodeID(replicaID)
+				}
+			}
+		}
+	}
+	return leaderIDs
+}
+
 func (c *testCluster) close() {
+	assert.Empty(c.t, c.listDivergences())
 	for _, node := range c.nodes {
 		if host := node.host.Swap(nil); host != nil {
 			require.NoError(c.t, errors.Join(host.Err(), host.Close()))
@@ -153,7 +172,8 @@ func (c *testCluster) openHost(nodeID uint32) (*Host, error) {
 	sizes.SegmentBytes, sizes.MaxLogBytes = 8<<10, 64<<10
 	return Open(Options{
 		FS: fileSystem, Directory: "data/raft", ClusterID: "test", Transport: testTransport{c, nodeID}, NewStateMachine: newSequenceMachine, Sizes: sizes,
-		AllowsFollowerLag: func(groupID uint32) bool { return groupID%2 == 1 },
+		AllowsFollowerLag:     func(groupID uint32) bool { return groupID%2 == 1 },
+		AllowsStateComparison: func() bool { return !c.isComparisonDisabled.Load() },
 	})
 }
 

@@ -35,6 +35,7 @@ type group struct {
 	announcedTerm atomic.Uint64
 	applying      sync.WaitGroup // counts unfinished applyTasks
 	reads         groupReads     // guarded by readTracker.mutex
+	comparison    groupComparison
 
 	// The event loop owns the remaining fields.
 	log           *raftlog.Group
@@ -92,6 +93,8 @@ type GroupStatus struct {
 	HealthyVoterIDs []uint64
 	// ConfigurationEpoch is the last epoch of SetMembership that was carried out completely.
 	ConfigurationEpoch uint64
+	// Divergence is set from a failed state comparison until this replica or that leader's is replaced.
+	Divergence Divergence
 }
 
 // GetStatus returns the status of a group, and whether this host has a replica of it. It never blocks.
@@ -119,6 +122,7 @@ func (g *group) getStatus() GroupStatus {
 		IsInitialized: view.configuration.isInitialized(), AppliedIndex: g.appliedIndex.Load(),
 		ReplicaIDs: view.configuration.replicaIDs, VoterIDs: view.configuration.voters,
 		HealthyVoterIDs: view.healthyVoterIDs, ConfigurationEpoch: view.configuration.completedEpoch,
+		Divergence: g.getDivergence(view.configuration),
 	}
 }
 
@@ -195,11 +199,16 @@ func decodeAppliedState(encoded []byte) (appliedState, error) {
 	return appliedState{index, term, newConfiguration(members, epoch, completedEpoch)}, decoder.Err
 }
 
+// loadCaches replaces what the applier keeps in memory with the state in db. No entry may be applied meanwhile.
+func (g *group) loadCaches(db *pebble.DB) error {
+	return errors.Join(g.stateMachine.Load(db), g.comparison.loadRecord(db, g.GroupID))
+}
+
 // loadState loads the state machine and returns what it has applied. A
 // bootstrapped replica starts after index 1, which no log holds, so a joining
 // replica always needs a snapshot and learns the configuration from it.
 func (g *group) loadState(db *pebble.DB, initialVoters []uint64) (appliedState, error) {
-	if err := g.stateMachine.Load(db); err != nil {
+	if err := g.loadCaches(db); err != nil {
 		return appliedState{}, fmt.Errorf("load group %d: %w", g.GroupID, err)
 	}
 	encoded, closer, err := db.Get(g.appliedStateKey)

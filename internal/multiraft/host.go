@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
 
+	"github.com/curlew-genomics/cpstore/internal/invariants"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -41,6 +43,10 @@ type Host struct {
 	peers     peerTable
 	reads     readTracker
 	snapshots snapshotTransfers
+	// rangeScanSlots has maxRangeScans units.
+	rangeScanSlots *semaphore.Weighted
+	// rangeScanLock limits the scans to one core.
+	rangeScanLock chan struct{}
 	// lifecycleLock serializes adding, removing and restoring replicas.
 	lifecycleLock chan struct{}
 
@@ -62,6 +68,7 @@ func Open(options Options) (*Host, error) {
 	options.setDefaults()
 	h := &Host{
 		options: options, incarnation: newRandomID(),
+		rangeScanSlots: semaphore.NewWeighted(maxRangeScans), rangeScanLock: make(chan struct{}, 1),
 		lifecycleLock: make(chan struct{}, 1), closeLock: make(chan struct{}, 1), failed: make(chan struct{}),
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
@@ -108,6 +115,8 @@ func (h *Host) recoverStore() (err error) {
 func recoverPanic(err *error) {
 	switch cause := recover().(type) {
 	case nil:
+	case invariants.Violation:
+		panic(cause) // A fault test would take a failed host for one of its own faults.
 	case runtime.Error:
 		stack := make([]byte, 8<<10)
 		*err = fmt.Errorf("panic: %w\n%s", cause, stack[:runtime.Stack(stack, false)])

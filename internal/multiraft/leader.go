@@ -109,6 +109,7 @@ func (l *eventLoop) tickLeader(g *group, havePeersChanged bool) {
 		l.transferLeadership(g, g.configuration.isVoter)
 	}
 	l.advanceMembership(g)
+	l.proposeComparison(g)
 }
 
 func (l *eventLoop) isReplicaResponsive(g *group, replicaID uint64) bool {

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/curlew-genomics/cpstore/internal/invariants"
 	"github.com/curlew-genomics/cpstore/internal/multiraft/raftlog"
 )
 
@@ -163,7 +164,7 @@ func (l *eventLoop) receiveMessage(g *group, m *incomingMessage) {
 }
 
 func (l *eventLoop) step(g *group, message *raftpb.Message) {
-	_ = g.node.Step(message) // The only possible error is a response from a replica that was removed.
+	_ = g.node.Step(message) // Raft refuses only a removed replica's response, and a proposal during a transfer.
 	l.markDirty(g)
 }
 
@@ -196,6 +197,9 @@ func (l *eventLoop) processDirtyGroups() {
 		}
 		l.adoptPeerCommit(g)
 		l.startTakeover(g)
+		if invariants.Enabled && !g.isDirty {
+			g.assertSettled()
+		}
 	}
 	l.dirtyGroups = resetSlice(l.dirtyGroups)
 }
@@ -206,6 +210,9 @@ func (l *eventLoop) processReady(g *group, isProposing bool) {
 	hardState := previous
 	if ready.HardState != nil {
 		hardState = raftlog.HardState{Term: ready.GetTerm(), Vote: ready.GetVote(), Commit: ready.GetCommit()}
+	}
+	if invariants.Enabled {
+		g.assertSave(hardState, ready.Entries)
 	}
 	g.log.Save(hardState, ready.Entries)
 	if isProposing {

@@ -66,11 +66,16 @@ type Sizes struct {
 	// MaxLogBytes bounds the log that is retained for a replica that is down; default 1 GiB.
 	// One that is catching up gets four times as much, plus twice the size of its snapshot.
 	MaxLogBytes int64
+	// ComparedRangeBytes is the size of the rows that one state comparison reads; default 1 MiB.
+	ComparedRangeBytes int64
 }
 
 // GetSmallSizes returns budgets for simulated clusters.
 func GetSmallSizes() Sizes {
-	return Sizes{BlockCacheBytes: 8 << 20, MemTableBytes: 1 << 20, SegmentBytes: 64 << 10, MaxLogBytes: 4 << 20}
+	return Sizes{
+		BlockCacheBytes: 8 << 20, MemTableBytes: 1 << 20, SegmentBytes: 64 << 10, MaxLogBytes: 4 << 20,
+		ComparedRangeBytes: 16 << 10,
+	}
 }
 
 // Options configure Open.
@@ -89,9 +94,12 @@ type Options struct {
 	// AllowsFollowerLag, if set, selects the groups whose state only the leader reads. Their
 	// followers apply entries in runs, up to 500 ms after the leader instead of 100 ms.
 	AllowsFollowerLag func(groupID uint32) bool
-	Logger            *slog.Logger
-	Registerer        prometheus.Registerer
-	Sizes             Sizes
+	// AllowsStateComparison, if set, reports whether every replica can apply comparison entries, which v0.1.0
+	// cannot. Leaders append them only then. It must not block.
+	AllowsStateComparison func() bool
+	Logger                *slog.Logger
+	Registerer            prometheus.Registerer
+	Sizes                 Sizes
 }
 
 func (o *Options) setDefaults() {
@@ -100,6 +108,10 @@ func (o *Options) setDefaults() {
 	o.Sizes.MemTableBytes = cmp.Or(o.Sizes.MemTableBytes, 256<<20)
 	o.Sizes.SegmentBytes = cmp.Or(o.Sizes.SegmentBytes, 4<<20)
 	o.Sizes.MaxLogBytes = cmp.Or(o.Sizes.MaxLogBytes, 1<<30)
+	o.Sizes.ComparedRangeBytes = cmp.Or(o.Sizes.ComparedRangeBytes, 1<<20)
+	if o.AllowsStateComparison == nil {
+		o.AllowsStateComparison = func() bool { return false }
+	}
 	if o.AllowsFollowerLag == nil {
 		o.AllowsFollowerLag = func(uint32) bool { return false }
 	}
@@ -112,10 +124,14 @@ type metrics struct {
 	syncSeconds                                                 prometheus.Histogram
 	logBytes, ledGroups                                         prometheus.Gauge
 	appliedEntries, elections, readRounds, sentSnapshots, drops prometheus.Counter
+	comparedBytes, skippedComparisons                           prometheus.Counter
 }
 
 func (m *metrics) unregister(registerer prometheus.Registerer) {
-	for _, collector := range []prometheus.Collector{m.syncSeconds, m.logBytes, m.ledGroups, m.appliedEntries, m.elections, m.readRounds, m.sentSnapshots, m.drops} {
+	for _, collector := range []prometheus.Collector{
+		m.syncSeconds, m.logBytes, m.ledGroups, m.appliedEntries, m.elections, m.readRounds, m.sentSnapshots, m.drops,
+		m.comparedBytes, m.skippedComparisons,
+	} {
 		if registerer != nil {
 			registerer.Unregister(collector)
 		}
@@ -139,5 +155,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		readRounds:     newCounter("read_rounds_total", "Leadership confirmation rounds."),
 		sentSnapshots:  newCounter("sent_snapshots_total", "Snapshots sent and installed."),
 		drops:          newCounter("overload_drops_total", "Incoming batches and appends dropped because a queue was full."),
+
+		comparedBytes:      newCounter("compared_bytes_total", "Bytes of rows that were read for state comparisons."),
+		skippedComparisons: newCounter("skipped_comparisons_total", "Ranges that were not read because the queue was full."),
 	}
 }

@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/curlew-genomics/cpstore/internal/invariants"
 )
 
 const neverTick = math.MinInt32
@@ -188,8 +190,12 @@ func (l *eventLoop) sendMessage(g *group, message *raftpb.Message) {
 	if isElectionMessage(message.GetType()) {
 		g.attachCommitPosition(message)
 	}
+	commitIndex := l.computeAnnouncedIndex(g, message)
+	if invariants.Enabled {
+		g.assertMessage(message, commitIndex)
+	}
 	p := l.getPeer(nodeID)
-	p.batch = appendMessage(p.batch, g.GroupID, message, l.computeAnnouncedIndex(g, message))
+	p.batch = appendMessage(p.batch, g.GroupID, message, commitIndex)
 	if len(p.batch) >= targetBatchBytes {
 		l.sendBatch(p)
 	} else {

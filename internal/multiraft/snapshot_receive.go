@@ -210,7 +210,7 @@ func (h *Host) installSnapshot(g *group, snapshot *incomingSnapshot) error {
 		_, err = h.db.IngestAndExcise(context.Background(), snapshot.paths, nil, nil, getGroupSpan(g.GroupID))
 	}
 	if err = errors.Join(err, h.Err()); err == nil {
-		err = g.stateMachine.Load(h.db)
+		err = g.loadCaches(h.db)
 	}
 	if err != nil {
 		h.fail(fmt.Errorf("install snapshot of group %d: %w", g.GroupID, err))

@@ -17,6 +17,8 @@ type StateMachine interface {
 	// Apply executes a committed entry. It reads and writes only through batch,
 	// which is indexed and may be shared with other groups, and only under the
 	// group's KeyPrefix. It must not modify data. An error stops the host.
+	// Replicas compare their writes, so all must make the same ones in the same order,
+	// whatever they have cached.
 	Apply(batch *pebble.Batch, index uint64, data []byte) (result any, err error)
 	// Publish is called once the writes of the preceding Apply calls are readable
 	// in the database, before their results are delivered and before reads at

@@ -134,7 +134,7 @@ func decodeEntries(decoder *codec.Decoder, firstIndex uint64) []*raftpb.Entry {
 	storage, entries := make([]raftlog.EntryStorage, count), make([]*raftpb.Entry, count)
 	for i := range entries {
 		term, entryType := decoder.ReadUint(), raftpb.EntryType(decoder.ReadUint32())
-		if entryType != raftpb.EntryNormal && entryType != raftpb.EntryConfChangeV2 {
+		if entryType != raftpb.EntryNormal && entryType != raftpb.EntryConfChangeV2 && entryType != entryTypeComparison {
 			decoder.Fail()
 		}
 		entries[i] = storage[i].Initialize(firstIndex+uint64(i), term, entryType, decoder.ReadBytes())

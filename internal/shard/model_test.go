@@ -312,6 +312,7 @@ func TestShardAgreesWithModel(t *testing.T) {
 		m.onApply = func(data []byte, result *protocol.CommandResult) {
 			m.follower.reload()
 			require.True(t, result.EqualVT(m.follower.applyEntries(data)[0]))
+			require.Equal(t, m.lastWrites, m.follower.lastWrites, "replicas compare a checksum of their writes")
 			require.Equal(t, m.shard.GetStats(), m.follower.shard.GetStats())
 		}
 		actions := map[string]func(*rapid.T){}

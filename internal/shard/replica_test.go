@@ -61,6 +61,8 @@ type replica struct {
 	// revision and bucket stand for the leader's map. bucket is nil until a deletion begins.
 	revision uint32
 	bucket   *protocol.Bucket
+	// lastWrites is the encoded batch of the last applyEntries.
+	lastWrites []byte
 	// onApply observes each entry with its result.
 	onApply func(data []byte, result *protocol.CommandResult)
 }
@@ -114,6 +116,7 @@ func (r *replica) applyEntries(entries ...[]byte) []*protocol.CommandResult {
 		require.NoError(r.t, err)
 		results[index] = result.(*protocol.CommandResult)
 	}
+	r.lastWrites = append(r.lastWrites[:0], batch.Repr()...)
 	require.NoError(r.t, batch.Commit(pebble.NoSync))
 	r.shard.Publish()
 	return results
