@@ -60,6 +60,13 @@ groups:
         annotations:
           summary: "{{ $value }} nodes send no heartbeats."
           description: "cpstore status names them. Restart them, or drain those that will not return."
+      - alert: CpstoreClockSkew
+        expr: max(cpstore_cluster_max_clock_skew_seconds) > 10
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A node's clock differs from the cluster's by {{ $value | humanizeDuration }}."
+          description: "cpstore status names it. Repair its time synchronization. The cluster works as long as most machines' clocks are right."
       - alert: CpstoreDisksOffline
         expr: max(cpstore_cluster_offline_disks) > 0
         for: 5m

@@ -22,6 +22,19 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 90m
         exp_samples: []
+  - name: a clock drifts past 10 seconds
+    interval: 1m
+    input_series:
+      - {series: cpstore_cluster_map_epoch, values: 7x20}
+      - {series: cpstore_cluster_max_clock_skew_seconds, values: 0+1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="CpstoreClockSkew"}', value: 1}
   - name: the control leader disappears
     interval: 1m
     input_series:

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -25,6 +26,8 @@ type Status struct {
 	DegradedStripeCount       uint64 `json:"degraded_stripe_count"`
 	UnreadableStripeCount     uint64 `json:"unreadable_stripe_count"`
 	DownNodeCount             int    `json:"down_node_count"`
+	// MaxClockSkewMs is the largest absolute NodeStatus.ClockSkewMs.
+	MaxClockSkewMs int64 `json:"max_clock_skew_ms"`
 	// UncountedShardCount counts the shards whose stripe counts do not yet reflect the present failures.
 	// Unless it is 0, DegradedStripeCount and UnreadableStripeCount may be too low.
 	UncountedShardCount uint32 `json:"uncounted_shard_count"`
@@ -87,6 +90,24 @@ type NodeStatus struct {
 	ReplicaCount   int          `json:"replica_count"`
 	LeaderCount    int          `json:"leader_count"`
 	Disks          []DiskStatus `json:"disks,omitempty"`
+	// ClockSkewMs is how far the machine's clock is ahead of the median of all, or 0 if that is unknown.
+	ClockSkewMs int64 `json:"clock_skew_ms"`
+}
+
+// MaxNormalClockSkew is the skew above which a node's clock is reported as wrong. deploy/alerts.yml repeats it.
+const MaxNormalClockSkew = 10 * time.Second
+
+// DescribeClockSkew returns a text such as "clock 2m0s behind", or "" for a skew within MaxNormalClockSkew.
+func (n NodeStatus) DescribeClockSkew() string {
+	skew := time.Duration(n.ClockSkewMs) * time.Millisecond
+	if skew.Abs() <= MaxNormalClockSkew {
+		return ""
+	}
+	direction := "ahead"
+	if skew < 0 {
+		direction = "behind"
+	}
+	return "clock " + skew.Abs().Round(time.Second).String() + " " + direction
 }
 
 // DiskStatus describes one disk. Its sizes come from the latest heartbeat or, without one, from the map.
@@ -140,9 +161,11 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 		if reported.IsDown {
 			status.DownNodeCount++
 		}
+		status.MaxClockSkewMs = max(status.MaxClockSkewMs, reported.ClockSkewMs, -reported.ClockSkewMs)
 		status.Nodes = append(status.Nodes, NodeStatus{
 			ID: node.Id, Name: node.Name, Role: formatEnum(node.Role.String()), Address: node.Address, Machine: node.Machine, Rack: node.Rack,
 			State: formatEnum(node.State.String()), IsDown: reported.IsDown, HeartbeatAgeMs: reported.HeartbeatAgeMs,
+			ClockSkewMs:  reported.ClockSkewMs,
 			ReplicaCount: replicaCounts[node.Id], LeaderCount: leaderCounts[node.Id], Disks: disks[node.Id],
 		})
 	}

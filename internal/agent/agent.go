@@ -4,6 +4,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -41,6 +42,8 @@ type Options struct {
 	Router    *routing.Router
 	// Server is nil for a node without a native listener.
 	Server *rpc.Server
+	// Clock is reported and corrected by the heartbeats. It defaults to that of the operating system.
+	Clock  *Clock
 	Logger *slog.Logger
 }
 
@@ -52,6 +55,8 @@ type Agent struct {
 	workers   sync.WaitGroup
 	witness   witness
 	heartbeat atomic.Pointer[heartbeatSource]
+	// firstHeartbeatEnded is closed once the first heartbeat was answered or has failed.
+	firstHeartbeatEnded chan struct{}
 	// registeredAddress is nil until Register has succeeded.
 	registeredAddress atomic.Pointer[string]
 
@@ -64,7 +69,8 @@ type Agent struct {
 // Open installs the cached map in the router, and starts to serve GET_WITNESS and to save changes.
 // It refuses a directory of another cluster.
 func Open(options Options) (*Agent, error) {
-	a := &Agent{options: options}
+	options.Clock = cmp.Or(options.Clock, NewClock(time.Now))
+	a := &Agent{options: options, firstHeartbeatEnded: make(chan struct{})}
 	if err := a.loadState(); err != nil {
 		return nil, err
 	}

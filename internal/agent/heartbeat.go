@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -57,10 +59,17 @@ func (a *Agent) StartHeartbeats(nodeID uint32, fill func(*protocol.HeartbeatRequ
 	}
 }
 
+// WaitForFirstHeartbeat gives a starting node the chance to correct its clock. It waits for heartbeatTimeout at most.
+func (a *Agent) WaitForFirstHeartbeat() {
+	_ = async.WaitForSignal(a.ctx, a.firstHeartbeatEnded, heartbeatTimeout)
+}
+
 func (a *Agent) runHeartbeats() {
+	signalFirstEnd := sync.OnceFunc(func() { close(a.firstHeartbeatEnded) })
 	wasDelivered := true
 	for {
 		err := a.sendHeartbeat()
+		signalFirstEnd()
 		if a.ctx.Err() != nil {
 			return
 		}
@@ -99,11 +108,13 @@ func (a *Agent) sendHeartbeat() error {
 	ctx, cancel := context.WithTimeout(a.ctx, heartbeatTimeout)
 	defer cancel()
 	response := new(protocol.HeartbeatResponse)
-	request := rpc.Request{Method: protocol.Method_HEARTBEAT, Message: a.heartbeat.Load().build(), Response: response}
+	sentAt := time.Now()
+	request := rpc.Request{Method: protocol.Method_HEARTBEAT, Message: a.buildHeartbeat(), Response: response}
 	if err := a.options.Router.CallGroup(ctx, protocol.ControlGroupID, request); err != nil {
 		return err
 	}
 	a.witness.record(response.SyncCounts)
+	a.options.Clock.recordSample(response.ClusterUnixMs, sentAt)
 	return nil
 }
 
@@ -112,13 +123,16 @@ func (a *Agent) getHeartbeat(context.Context, *rpc.Call, *protocol.Empty) (rpc.M
 	if source == nil || a.ctx.Err() != nil {
 		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "the node is starting or stopping and sends no heartbeats")
 	}
-	return source.build(), nil
+	return a.buildHeartbeat(), nil
 }
 
-func (s *heartbeatSource) build() *protocol.HeartbeatRequest {
-	request := &protocol.HeartbeatRequest{NodeId: s.nodeID, Revision: protocol.LatestRevision}
-	if s.fill != nil {
-		s.fill(request)
+// buildHeartbeat requires that StartHeartbeats was called.
+func (a *Agent) buildHeartbeat() *protocol.HeartbeatRequest {
+	source := a.heartbeat.Load()
+	request := &protocol.HeartbeatRequest{NodeId: source.nodeID, Revision: protocol.LatestRevision}
+	if source.fill != nil {
+		source.fill(request)
 	}
+	request.ClockUnixMs = a.options.Clock.readMachineClock().UnixMilli()
 	return request
 }

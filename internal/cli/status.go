@@ -55,6 +55,9 @@ func formatStatus(status *admin.Status) string {
 		if node.IsDown {
 			state += ", down"
 		}
+		if skew := node.DescribeClockSkew(); skew != "" {
+			state += ", " + skew
+		}
 		if node.ReplicaCount > 0 {
 			details = fmt.Sprintf("leads %d of %d groups", node.LeaderCount, node.ReplicaCount)
 		}

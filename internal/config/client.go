@@ -37,7 +37,7 @@ type Client struct {
 	Timeout time.Duration `toml:"-"`
 	// Dial replaces the TCP dialer.
 	Dial func(ctx context.Context, address string) (net.Conn, error) `toml:"-"`
-	// WallClock replaces time.Now as the source of the timestamps in IDs.
+	// WallClock replaces time.Now for the timestamps in IDs and the validity of certificates.
 	WallClock func() time.Time `toml:"-"`
 }
 
@@ -80,7 +80,7 @@ func (c Client) NewTLSConfig() (*tls.Config, error) {
 	if !roots.AppendCertsFromPEM([]byte(c.CACertificate)) {
 		return nil, errors.New("ca_certificate holds no valid PEM certificate")
 	}
-	return &tls.Config{RootCAs: roots, ServerName: TLSServerName, MinVersion: tls.VersionTLS13}, nil
+	return &tls.Config{RootCAs: roots, ServerName: TLSServerName, MinVersion: tls.VersionTLS13, Time: c.WallClock}, nil
 }
 
 // NewRouter returns a router for the cluster, without performing I/O.

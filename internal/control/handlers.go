@@ -87,7 +87,8 @@ func (s *Service) receiveHeartbeat(_ context.Context, _ *rpc.Call, request *prot
 	if view.Node(request.NodeId) == nil {
 		return nil, protocol.Errorf(protocol.Code_STALE_MAP, "node %d is not in the cluster map at epoch %d", request.NodeId, view.Epoch())
 	}
-	return &protocol.HeartbeatResponse{SyncCounts: s.observer.recordHeartbeat(view, request)}, nil
+	syncCounts := s.observer.recordHeartbeat(view, request)
+	return &protocol.HeartbeatResponse{SyncCounts: syncCounts, ClusterUnixMs: s.observer.getClusterUnixMs()}, nil
 }
 
 func (s *Service) getMap(ctx context.Context, call *rpc.Call, request *protocol.GetMapRequest) (rpc.Message, error) {

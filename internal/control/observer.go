@@ -23,6 +23,7 @@ type observer struct {
 	// syncCounts holds the highest count of each metadata server's latest store, by node ID.
 	syncCounts map[uint32]*protocol.SyncCount
 	history    history
+	clocks     clockComparison
 }
 
 type nodeRecord struct {
@@ -81,7 +82,9 @@ func (o *observer) observe(view *clustermap.View, term uint64) *observation {
 	o.term, o.observedAt = term, now
 	graceAge := now.Sub(o.graceStart)
 
+	o.updateClocksLocked(view, now)
 	observed := newObservation()
+	observed.clockSkewsMs = o.clocks.skewsMs
 	for _, node := range view.Nodes() {
 		state := nodeObservation{silence: graceAge}
 		if record := o.nodes[node.Id]; record != nil {

@@ -25,6 +25,8 @@ type observation struct {
 	groupReports map[uint32]*protocol.GroupReport
 	// leaderNodeIDs holds the sender of each group report.
 	leaderNodeIDs map[uint32]uint32
+	// clockSkewsMs omits the nodes whose clock is unknown.
+	clockSkewsMs map[uint32]int64
 	// isSpaceUpdateDue admits the space updates that are not urgent, so that they share an epoch.
 	isSpaceUpdateDue bool
 }

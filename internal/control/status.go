@@ -69,6 +69,7 @@ func buildStatus(view *clustermap.View, observed *observation) *protocol.Cluster
 		status.Nodes = append(status.Nodes, &protocol.NodeStatus{
 			NodeId:         node.Id,
 			HeartbeatAgeMs: uint64(state.silence.Milliseconds()),
+			ClockSkewMs:    observed.clockSkewsMs[node.Id],
 			Disks:          state.heartbeat.GetDisks(),
 			Activity:       state.heartbeat.GetActivity(),
 			IsDown:         node.IsDown || node.Role == protocol.Role_ROLE_METADATA && state.heartbeat == nil,

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,7 +47,7 @@ type Options struct {
 	// Server should start to serve only after Start has returned, or GET_WITNESS would omit the store's counts.
 	Server     *rpc.Server
 	Agent      *agent.Agent
-	WallClock  func() time.Time
+	Clock      *agent.Clock
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -150,12 +149,12 @@ func (s *Server) run() error {
 	host.Start(nodeID)
 	controlService := control.Start(control.Options{
 		Host: host, Router: s.options.Router, Server: s.options.Server, GetStateMachine: s.controlMachine.Load,
-		WallClock: s.options.WallClock, Logger: s.options.Logger, Registerer: s.options.Registerer,
+		WallClock: s.options.Clock.ReadTime, Logger: s.options.Logger, Registerer: s.options.Registerer,
 	})
 	defer controlService.Close()
 	s.repair = repair.Start(repair.Options{
 		Host: host, Router: s.options.Router, Server: s.options.Server, GetShard: s.getShard,
-		WallClock: s.options.WallClock, Logger: s.options.Logger, Registerer: s.options.Registerer,
+		WallClock: s.options.Clock.ReadTime, Logger: s.options.Logger, Registerer: s.options.Registerer,
 	})
 	defer s.repair.Close()
 

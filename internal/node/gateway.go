@@ -28,10 +28,14 @@ func (n *Node) startGateway() error {
 	}
 	server := s3.NewServer(s3.NewHandler(s3.Options{
 		Client: store, Router: n.router, Region: gatewayRegion, Domain: n.config.Domain,
-		WallClock: n.environment.WallClock, Logger: logger, Registerer: n.registry,
+		WallClock: n.clock.ReadTime, Logger: logger, Registerer: n.registry,
 	}), n.tlsConfig, logger)
 	n.closers = append(n.closers, server.Close)
-	n.runInBackground(func() error { return server.Serve(listener) })
+	n.runInBackground(func() error {
+		// Signatures and write IDs depend on the clock.
+		n.agent.WaitForFirstHeartbeat()
+		return server.Serve(listener)
+	})
 	n.handOver = func(ctx context.Context) {
 		if err := server.Shutdown(ctx); err != nil {
 			logger.Warn("closing the S3 requests that are still in progress", "error", err)

@@ -48,6 +48,8 @@ type Node struct {
 	router      *routing.Router
 	server      *rpc.Server
 	agent       *agent.Agent
+	// clock replaces environment.WallClock for every role.
+	clock *agent.Clock
 
 	// The role sets these two.
 	isRoleReady func() bool
@@ -81,6 +83,7 @@ func Run(ctx context.Context, nodeConfig config.Node, environment Environment) e
 func Start(nodeConfig config.Node, environment Environment) (*Node, error) {
 	environment.Logger = environment.Logger.With("node", nodeConfig.Name)
 	n := &Node{config: nodeConfig, environment: environment, registry: prometheus.NewRegistry(), handOver: func(context.Context) {}}
+	n.clock = agent.NewClock(environment.WallClock)
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	startRole := map[string]func() error{
 		config.RoleStorage: n.startStorage, config.RoleMetadata: n.startMetadata, config.RoleGateway: n.startGateway,
@@ -167,7 +170,7 @@ func (n *Node) lockDirectory(directory string) error {
 
 func (n *Node) getClientConfig() config.Client {
 	clientConfig := n.config.GetClientConfig()
-	clientConfig.Dial, clientConfig.WallClock = n.environment.Network.Dial, n.environment.WallClock
+	clientConfig.Dial, clientConfig.WallClock = n.environment.Network.Dial, n.clock.ReadTime
 	return clientConfig
 }
 
@@ -188,6 +191,7 @@ func (n *Node) connect() (err error) {
 	n.agent, err = agent.Open(agent.Options{
 		FS: n.environment.FS, Directory: n.environment.FS.PathJoin(n.config.DataDirectory, "agent"),
 		ClusterID: n.config.ClusterID, NodeName: n.config.Name, Router: n.router, Server: n.server, Logger: logger,
+		Clock: n.clock,
 	})
 	return err
 }

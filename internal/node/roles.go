@@ -10,7 +10,7 @@ func (n *Node) startStorage() error {
 	server, err := storage.Start(n.ctx, storage.Options{
 		Node: n.config.ToProto(), DiskPaths: n.config.GetDiskPaths(), MountedPaths: n.config.ListMountedPaths(),
 		FS: n.environment.FS, ClusterID: n.config.ClusterID, Router: n.router, Server: n.server, Agent: n.agent,
-		WallClock: n.environment.WallClock, Logger: n.environment.Logger, Registerer: n.registry,
+		WallClock: n.clock.ReadTime, Logger: n.environment.Logger, Registerer: n.registry,
 	})
 	if err != nil {
 		return err
@@ -27,7 +27,7 @@ func (n *Node) startMetadata() error {
 		InitialAddresses: genesis.MetadataAddresses, Settings: genesis.Settings.ToProto(),
 		AdminKey:   &protocol.AccessKey{Id: genesis.AdminAccessKey, Secret: genesis.AdminSecretKey, Name: "admin", IsAdmin: true},
 		CacheBytes: int64(n.config.CacheSize), Router: n.router, Server: n.server, Agent: n.agent,
-		WallClock: n.environment.WallClock, Logger: n.environment.Logger, Registerer: n.registry,
+		Clock: n.clock, Logger: n.environment.Logger, Registerer: n.registry,
 	})
 	if err != nil {
 		return err

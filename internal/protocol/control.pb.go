@@ -273,7 +273,9 @@ type HeartbeatRequest struct {
 	SyncCount *SyncCount     `protobuf:"bytes,4,opt,name=sync_count,json=syncCount,proto3" json:"sync_count,omitempty"`
 	Activity  *Activity      `protobuf:"bytes,5,opt,name=activity,proto3" json:"activity,omitempty"`
 	// Repeats Node.revision, which a control leader of revision 0 drops from a registration.
-	Revision      uint32 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint32 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The machine's own wall clock. v0.1.0 sends 0.
+	ClockUnixMs   int64 `protobuf:"varint,10,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,10 +352,19 @@ func (x *HeartbeatRequest) GetRevision() uint32 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetClockUnixMs() int64 {
+	if x != nil {
+		return x.ClockUnixMs
+	}
+	return 0
+}
+
 type HeartbeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For the node to witness.
-	SyncCounts    []*SyncCount `protobuf:"bytes,1,rep,name=sync_counts,json=syncCounts,proto3" json:"sync_counts,omitempty"`
+	SyncCounts []*SyncCount `protobuf:"bytes,1,rep,name=sync_counts,json=syncCounts,proto3" json:"sync_counts,omitempty"`
+	// The median of the machines' clocks, or 0 if too few are known.
+	ClusterUnixMs int64 `protobuf:"varint,2,opt,name=cluster_unix_ms,json=clusterUnixMs,proto3" json:"cluster_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +404,13 @@ func (x *HeartbeatResponse) GetSyncCounts() []*SyncCount {
 		return x.SyncCounts
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetClusterUnixMs() int64 {
+	if x != nil {
+		return x.ClusterUnixMs
+	}
+	return 0
 }
 
 type DiskReport struct {
@@ -1246,7 +1264,9 @@ type NodeStatus struct {
 	Disks          []*DiskReport `protobuf:"bytes,3,rep,name=disks,proto3" json:"disks,omitempty"`
 	Activity       *Activity     `protobuf:"bytes,4,opt,name=activity,proto3" json:"activity,omitempty"`
 	// Node.is_down, or a metadata server that did not answer for this status.
-	IsDown        bool `protobuf:"varint,5,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
+	IsDown bool `protobuf:"varint,5,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
+	// How far the machine's clock is ahead of the median of all, or 0 if that is unknown.
+	ClockSkewMs   int64 `protobuf:"zigzag64,10,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1314,6 +1334,13 @@ func (x *NodeStatus) GetIsDown() bool {
 		return x.IsDown
 	}
 	return false
+}
+
+func (x *NodeStatus) GetClockSkewMs() int64 {
+	if x != nil {
+		return x.ClockSkewMs
+	}
+	return 0
 }
 
 type GroupStatus struct {
@@ -1519,7 +1546,7 @@ const file_control_proto_rawDesc = "" +
 	"\bstart_id\x18\x04 \x01(\x06R\astartId\"<\n" +
 	"\tSyncCount\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x82\x02\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xa6\x02\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12)\n" +
 	"\x05disks\x18\x02 \x03(\v2\x13.cpstore.DiskReportR\x05disks\x12,\n" +
@@ -1527,10 +1554,13 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"sync_count\x18\x04 \x01(\v2\x12.cpstore.SyncCountR\tsyncCount\x12-\n" +
 	"\bactivity\x18\x05 \x01(\v2\x11.cpstore.ActivityR\bactivity\x12\x1a\n" +
-	"\brevision\x18\x06 \x01(\rR\brevision\"H\n" +
+	"\brevision\x18\x06 \x01(\rR\brevision\x12\"\n" +
+	"\rclock_unix_ms\x18\n" +
+	" \x01(\x03R\vclockUnixMs\"p\n" +
 	"\x11HeartbeatResponse\x123\n" +
 	"\vsync_counts\x18\x01 \x03(\v2\x12.cpstore.SyncCountR\n" +
-	"syncCounts\"\x8a\x03\n" +
+	"syncCounts\x12&\n" +
+	"\x0fcluster_unix_ms\x18\x02 \x01(\x03R\rclusterUnixMs\"\x8a\x03\n" +
 	"\n" +
 	"DiskReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x12\n" +
@@ -1599,14 +1629,16 @@ const file_control_proto_rawDesc = "" +
 	"\x19repaired_bytes_per_second\x18\b \x01(\x01R\x16repairedBytesPerSecond\x12;\n" +
 	"\x1areclaimed_bytes_per_second\x18\t \x01(\x01R\x17reclaimedBytesPerSecond\x122\n" +
 	"\x15degraded_stripe_count\x18\n" +
-	" \x01(\x04R\x13degradedStripeCount\"\xc2\x01\n" +
+	" \x01(\x04R\x13degradedStripeCount\"\xe6\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
 	"\x10heartbeat_age_ms\x18\x02 \x01(\x04R\x0eheartbeatAgeMs\x12)\n" +
 	"\x05disks\x18\x03 \x03(\v2\x13.cpstore.DiskReportR\x05disks\x12-\n" +
 	"\bactivity\x18\x04 \x01(\v2\x11.cpstore.ActivityR\bactivity\x12\x17\n" +
-	"\ais_down\x18\x05 \x01(\bR\x06isDown\"\xac\x01\n" +
+	"\ais_down\x18\x05 \x01(\bR\x06isDown\x12\"\n" +
+	"\rclock_skew_ms\x18\n" +
+	" \x01(\x12R\vclockSkewMs\"\xac\x01\n" +
 	"\vGroupStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12,\n" +

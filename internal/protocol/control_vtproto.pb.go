@@ -115,6 +115,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.SyncCount = m.SyncCount.CloneVT()
 	r.Activity = m.Activity.CloneVT()
 	r.Revision = m.Revision
+	r.ClockUnixMs = m.ClockUnixMs
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -145,6 +146,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 		return (*HeartbeatResponse)(nil)
 	}
 	r := new(HeartbeatResponse)
+	r.ClusterUnixMs = m.ClusterUnixMs
 	if rhs := m.SyncCounts; rhs != nil {
 		tmpContainer := make([]*SyncCount, len(rhs))
 		for k, v := range rhs {
@@ -451,6 +453,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.HeartbeatAgeMs = m.HeartbeatAgeMs
 	r.Activity = m.Activity.CloneVT()
 	r.IsDown = m.IsDown
+	r.ClockSkewMs = m.ClockSkewMs
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -695,6 +698,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	if this.Revision != that.Revision {
 		return false
 	}
+	if this.ClockUnixMs != that.ClockUnixMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -727,6 +733,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.ClusterUnixMs != that.ClusterUnixMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1178,6 +1187,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	if this.IsDown != that.IsDown {
 		return false
 	}
+	if this.ClockSkewMs != that.ClockSkewMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1511,6 +1523,11 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockUnixMs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
 		i--
@@ -1597,6 +1614,11 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterUnixMs))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.SyncCounts) > 0 {
 		for iNdEx := len(m.SyncCounts) - 1; iNdEx >= 0; iNdEx-- {
@@ -2409,6 +2431,11 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockSkewMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockSkewMs)<<1)^uint64((m.ClockSkewMs>>63))))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsDown {
 		i--
 		if m.IsDown {
@@ -2729,6 +2756,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
+	if m.ClockUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2744,6 +2774,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ClusterUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3074,6 +3107,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.IsDown {
 		n += 2
+	}
+	if m.ClockSkewMs != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.ClockSkewMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3812,6 +3848,25 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockUnixMs", wireType)
+			}
+			m.ClockUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3897,6 +3952,25 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterUnixMs", wireType)
+			}
+			m.ClusterUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5997,6 +6071,27 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDown = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockSkewMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ClockSkewMs = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

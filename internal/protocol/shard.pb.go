@@ -90,6 +90,8 @@ type Command struct {
 	Revision uint32 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Unset if no deletion of the bucket has ever begun.
 	BucketStamp *BucketStamp `protobuf:"bytes,6,opt,name=bucket_stamp,json=bucketStamp,proto3" json:"bucket_stamp,omitempty"`
+	// The leader has not recently compared its clock with the cluster's, so leader_unix_ms may be wrong.
+	IsClockUnconfirmed bool `protobuf:"varint,7,opt,name=is_clock_unconfirmed,json=isClockUnconfirmed,proto3" json:"is_clock_unconfirmed,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Commit
@@ -185,6 +187,13 @@ func (x *Command) GetBucketStamp() *BucketStamp {
 		return x.BucketStamp
 	}
 	return nil
+}
+
+func (x *Command) GetIsClockUnconfirmed() bool {
+	if x != nil {
+		return x.IsClockUnconfirmed
+	}
+	return false
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -1837,14 +1846,16 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\"\xf2\t\n" +
+	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\"\xa4\n" +
+	"\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
 	"\x0eleader_unix_ms\x18\x03 \x01(\x03R\fleaderUnixMs\x12\"\n" +
 	"\ris_write_once\x18\x04 \x01(\bR\visWriteOnce\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\rR\brevision\x127\n" +
-	"\fbucket_stamp\x18\x06 \x01(\v2\x14.cpstore.BucketStampR\vbucketStamp\x12)\n" +
+	"\fbucket_stamp\x18\x06 \x01(\v2\x14.cpstore.BucketStampR\vbucketStamp\x120\n" +
+	"\x14is_clock_unconfirmed\x18\a \x01(\bR\x12isClockUnconfirmed\x12)\n" +
 	"\x06commit\x18\n" +
 	" \x01(\v2\x0f.cpstore.CommitH\x00R\x06commit\x12)\n" +
 	"\x06delete\x18\v \x01(\v2\x0f.cpstore.DeleteH\x00R\x06delete\x12<\n" +

@@ -31,6 +31,7 @@ func (m *Command) CloneVT() *Command {
 	r.IsWriteOnce = m.IsWriteOnce
 	r.Revision = m.Revision
 	r.BucketStamp = m.BucketStamp.CloneVT()
+	r.IsClockUnconfirmed = m.IsClockUnconfirmed
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isCommand_Operation }).CloneVT()
 	}
@@ -757,6 +758,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if !this.BucketStamp.EqualVT(that.BucketStamp) {
+		return false
+	}
+	if this.IsClockUnconfirmed != that.IsClockUnconfirmed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1891,6 +1895,16 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.IsClockUnconfirmed {
+		i--
+		if m.IsClockUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.BucketStamp != nil {
 		size, err := m.BucketStamp.MarshalToSizedBufferVT(dAtA[:i])
@@ -3617,6 +3631,9 @@ func (m *Command) SizeVT() (n int) {
 		l = m.BucketStamp.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsClockUnconfirmed {
+		n += 2
+	}
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
@@ -4496,6 +4513,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClockUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClockUnconfirmed = bool(v != 0)
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Commit", wireType)

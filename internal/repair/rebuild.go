@@ -211,8 +211,8 @@ func (l *leader) moveFragments(plan *protocol.ReplaceFragments, purpose string) 
 	}
 	originalID := protocol.AttemptID(stripe.AttemptId)
 	// A wall clock that is behind must not issue an attempt below the horizon.
-	earliestUnixMs := l.machine.GetStats().HorizonUnixMs + int64(l.topology.Load().view.Settings().WriteIdRetentionMs)
-	issuedAt := time.UnixMilli(max(l.options.WallClock().UnixMilli(), earliestUnixMs))
+	stats := l.machine.GetStats()
+	issuedAt := time.UnixMilli(max(l.options.WallClock().UnixMilli(), stats.ClockUnixMs, stats.HorizonUnixMs))
 	attemptID := protocol.NewAttemptID(originalID.BucketID(), originalID.KeyHash(), issuedAt)
 	plan.AttemptId = attemptID[:]
 	ctx, cancel := context.WithTimeout(l.ctx, rebuildTimeout)

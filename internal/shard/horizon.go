@@ -1,9 +1,15 @@
 package shard
 
-import "github.com/curlew-genomics/cpstore/internal/protocol"
+import (
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/shard/row"
+)
 
-// The horizon never moves back, so it must not follow a wrong clock. It is
-// derived from a clock estimate that can move back (journal/id-horizon.md).
+// IDs below the horizon are refused and their records are dropped, so it must not follow a wrong clock.
+// Two rules see to that (journal/id-horizon.md):
+//
+//   - The clock estimate follows only confirmed clocks, and otherwise advances with shard time.
+//   - The horizon passes a time only after the estimate has been above it for write_id_retention of shard time.
 
 // maxFutureMs is the most by which an ID may be ahead of the shard's wall clocks.
 const maxFutureMs = 3_600_000
@@ -11,17 +17,61 @@ const maxFutureMs = 3_600_000
 // timeKeyedTables begin with an issue time; the horizon drops their rows by range.
 var timeKeyedTables = []table{tableOutcomesV7, tableDeadAttempts, tableClosedUploads}
 
-// advanceClock moves the estimate toward the leader's clock: back at once, as
-// far as the horizon allows, and forward at most twice as fast as shard time.
+// advanceClock updates the estimate and its window. Shard time already includes elapsedMs.
 func (t *transaction) advanceClock(elapsedMs uint64) {
 	state := t.state
-	if state.TickIndex == 0 {
+	switch {
+	case t.getRevision() == protocol.Revision0:
+		t.advanceClockAtRevision0(elapsedMs)
+	case t.command.IsClockUnconfirmed:
+		state.ClockUnixMs += int64(elapsedMs)
+	default:
+		if state.ClockWindow == nil {
+			t.openClockWindow()
+		}
 		state.ClockUnixMs = t.command.LeaderUnixMs
 	}
-	state.ClockUnixMs = min(state.ClockUnixMs+2*int64(elapsedMs), t.command.LeaderUnixMs)
-	if state.HorizonUnixMs > 0 {
-		state.ClockUnixMs = max(state.ClockUnixMs, state.HorizonUnixMs+int64(state.WriteIdRetentionMs))
+	window := state.ClockWindow
+	if window == nil {
+		return
 	}
+	offsetMs := state.ClockUnixMs - int64(state.ShardTimeMs)
+	if state.ShardTimeMs-window.StartMs >= state.WriteIdRetentionMs {
+		window.StartMs = state.ShardTimeMs
+		window.PreviousMinOffsetMs = window.MinOffsetMs
+		window.MinOffsetMs = offsetMs
+	}
+	window.MinOffsetMs = min(window.MinOffsetMs, offsetMs)
+}
+
+// openClockWindow runs once, at the first confirmed clock. During the first period, the horizon
+// advances from where Revision0 left it, no faster than shard time.
+func (t *transaction) openClockWindow() {
+	state := t.state
+	if limitUnixMs := t.command.LeaderUnixMs + maxFutureMs; state.HorizonUnixMs > limitUnixMs {
+		t.lowerHorizon(limitUnixMs)
+	}
+	state.ClockWindow = &row.ClockWindow{
+		StartMs:             state.ShardTimeMs,
+		MinOffsetMs:         t.command.LeaderUnixMs - int64(state.ShardTimeMs),
+		PreviousMinOffsetMs: state.HorizonUnixMs + int64(state.WriteIdRetentionMs) - int64(state.ShardTimeMs),
+	}
+}
+
+// lowerHorizon repairs a horizon that one wrong clock moved into the future at Revision0. horizonUnixMs is
+// maxFutureMs ahead, so every ID that a valid clock has issued so far stays refused. An attempt from a clock that
+// is further ahead may have been judged dead without a row; the quarantine lets its commit arrive and fail.
+func (t *transaction) lowerHorizon(horizonUnixMs int64) {
+	t.state.HorizonUnixMs = horizonUnixMs
+	t.state.QuarantineEndMs = t.state.ShardTimeMs + maxFutureMs
+	t.trimQueues()
+	t.state.Cursors[queueOutcomeExpiries] = &row.Cursor{}
+}
+
+// isQuarantined reports whether the command's attempt must be refused after lowerHorizon.
+// Repair is exempt, since it has never issued an attempt below the horizon.
+func (t *transaction) isQuarantined() bool {
+	return (t.state.ShardTimeMs < t.state.QuarantineEndMs) && (t.command.GetReplaceFragments() == nil)
 }
 
 // computeOldestWriteMs returns the lowest issue time of an acceptable write ID.
@@ -32,10 +82,17 @@ func (t *transaction) computeOldestWriteMs() int64 {
 
 // checkIssueTime refuses an ID whose record would outlive the retention period by far.
 func (t *transaction) checkIssueTime(kind string, id []byte, issuedUnixMs int64) *protocol.Error {
-	if aheadMs := issuedUnixMs - max(t.state.ClockUnixMs, t.command.LeaderUnixMs); aheadMs > maxFutureMs {
-		return newInvalidError("%s ID %x is %d ms ahead of the metadata server's clock, the limit is %d ms", kind, id, aheadMs, maxFutureMs)
+	aheadMs := issuedUnixMs - max(t.state.ClockUnixMs, t.command.LeaderUnixMs)
+	if aheadMs <= maxFutureMs {
+		return nil
 	}
-	return nil
+	code := protocol.Code_INVALID_ARGUMENT
+	if t.command.IsClockUnconfirmed && (t.getRevision() >= protocol.Revision1) {
+		// The wrong clock may be the leader's, so the client should retry.
+		code = protocol.Code_UNAVAILABLE
+	}
+	return protocol.Errorf(code, "%s ID %x is %d ms ahead of the metadata server's clock, the limit is %d ms",
+		kind, id, aheadMs, maxFutureMs)
 }
 
 // findNewestTime returns the highest issue time among a table's keys below end, or 0.
@@ -46,25 +103,39 @@ func (r *reader) findNewestTime(table table, end rowKey) int64 {
 	return 0
 }
 
-// advanceHorizon drops the records that are older than the retention period.
-// The horizon stops just above the newest recorded ID, so a leader's clock alone
-// cannot move it into the future, and it waits one retention period after the
-// estimate was set or has jumped, so that any correct tick can undo the jump.
-func (t *transaction) advanceHorizon() {
-	state, retentionMs := t.state, int64(t.state.WriteIdRetentionMs)
-	var newestUnixMs int64
+// findNewestID returns the highest issue time up to limitUnixMs among the records that the horizon drops, or 0.
+func (t *transaction) findNewestID(limitUnixMs int64) (newestUnixMs int64) {
 	for _, table := range append([]table{tableOutcomeExpiries}, timeKeyedTables...) {
-		newestUnixMs = max(newestUnixMs, t.findNewestTime(table, t.makeKey(table).addUnixMilli(t.command.LeaderUnixMs+1)))
+		newestUnixMs = max(newestUnixMs, t.findNewestTime(table, t.makeKey(table).addUnixMilli(limitUnixMs+1)))
 	}
-	if newestUnixMs > state.ClockUnixMs+retentionMs {
-		state.ClockUnixMs, state.ClockJumpMs = newestUnixMs, state.ShardTimeMs
+	return newestUnixMs
+}
+
+// advanceHorizon drops the records that are older than the retention period. The horizon stops just above
+// the newest recorded ID, so the servers' clocks alone cannot move it into the future.
+func (t *transaction) advanceHorizon() {
+	if t.getRevision() == protocol.Revision0 {
+		t.advanceHorizonAtRevision0()
+		return
 	}
-	horizonUnixMs := min(state.ClockUnixMs-retentionMs, newestUnixMs+1)
-	if newestUnixMs == 0 || horizonUnixMs <= state.HorizonUnixMs || state.ShardTimeMs-state.ClockJumpMs < state.WriteIdRetentionMs {
+	state := t.state
+	window := state.ClockWindow
+	newestUnixMs := t.findNewestID(state.ClockUnixMs)
+	if (window == nil) || (newestUnixMs == 0) {
+		return
+	}
+	slowestUnixMs := int64(state.ShardTimeMs) + min(window.MinOffsetMs, window.PreviousMinOffsetMs)
+	t.raiseHorizon(min(slowestUnixMs-int64(state.WriteIdRetentionMs), newestUnixMs+1))
+}
+
+// raiseHorizon ignores a horizonUnixMs that is not above the present one.
+func (t *transaction) raiseHorizon(horizonUnixMs int64) {
+	if horizonUnixMs <= t.state.HorizonUnixMs {
 		return
 	}
 	for _, table := range timeKeyedTables {
-		t.deleteRange(t.makeKey(table).addUnixMilli(state.HorizonUnixMs), t.makeKey(table).addUnixMilli(horizonUnixMs))
+		start := t.makeKey(table).addUnixMilli(t.state.HorizonUnixMs)
+		t.deleteRange(start, t.makeKey(table).addUnixMilli(horizonUnixMs))
 	}
-	state.HorizonUnixMs = horizonUnixMs
+	t.state.HorizonUnixMs = horizonUnixMs
 }

@@ -90,7 +90,12 @@ func (t *transaction) recordOutcome(write writeRecord, fingerprint uint64, outco
 		t.recentWrites.addID(write.id)
 	} else {
 		recorded.IssuedUnixMs = write.issuedUnixMs
-		t.setBytes(t.makeExpiryKey(write, write.issuedUnixMs), nil)
+		if t.getRevision() >= protocol.Revision1 {
+			// A retry may carry a new issue time, so the row must last for the retention period from now,
+			// however far behind the writer's clock is.
+			recorded.IssuedUnixMs = max(write.issuedUnixMs, t.state.ClockUnixMs)
+		}
+		t.setBytes(t.makeExpiryKey(write, recorded.IssuedUnixMs), nil)
 	}
 	t.setRow(write.key, recorded)
 }

@@ -53,11 +53,12 @@ type replica struct {
 	shard *Shard
 	index uint64
 	// nowUnixMs is the true time, which clients use; the leader's clock is ahead of it by leaderSkewMs.
-	nowUnixMs      int64
-	leaderSkewMs   int64
-	isWriteOnce    bool
-	idCount        uint64
-	cachedRowCount int
+	nowUnixMs          int64
+	leaderSkewMs       int64
+	isClockUnconfirmed bool
+	isWriteOnce        bool
+	idCount            uint64
+	cachedRowCount     int
 	// revision and bucket stand for the leader's map. bucket is nil until a deletion begins.
 	revision uint32
 	bucket   *protocol.Bucket
@@ -125,6 +126,7 @@ func (r *replica) applyEntries(entries ...[]byte) []*protocol.CommandResult {
 func (r *replica) encodeCommand(command *protocol.Command) []byte {
 	command.LeaderUnixMs, command.IsWriteOnce = r.nowUnixMs+r.leaderSkewMs, r.isWriteOnce
 	command.Revision = r.revision
+	command.IsClockUnconfirmed = r.isClockUnconfirmed
 	command.BucketStamp = r.bucket.NewStamp()
 	data, err := command.MarshalVT()
 	require.NoError(r.t, err)

@@ -49,6 +49,8 @@ type Stats struct {
 	LastTickIndex uint64
 	ShardTimeMs   uint64
 	HorizonUnixMs int64
+	// ClockUnixMs is the estimate of the wall clock at the last tick.
+	ClockUnixMs int64
 	// HasMoreWork reports that the last tick reached its work limit, so the next one should not wait.
 	HasMoreWork bool
 	// DeleteQueues has an entry for each disk with unacknowledged deletes.
@@ -128,6 +130,7 @@ func (s *Shard) Publish() {
 	}
 	stats := s.stats
 	stats.Revision = s.getRevision()
+	stats.ClockUnixMs = s.state.ClockUnixMs
 	stats.LastTickIndex, stats.ShardTimeMs = s.state.TickIndex, s.state.ShardTimeMs
 	stats.HorizonUnixMs, stats.HasMoreWork = s.state.HorizonUnixMs, s.state.HasMoreWork
 	s.published.Store(&stats)

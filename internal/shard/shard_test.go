@@ -168,47 +168,56 @@ func TestFutureIDsAreRefused(t *testing.T) {
 }
 
 func TestShardRecoversFromWrongLeaderClock(t *testing.T) {
-	for _, skewMs := range []int64{10 * testYearMs, -10 * testYearMs, -testStartUnixMs} {
-		for _, correctMs := range []uint64{0, 1000, 3 * testRetentionMs} {
-			r := newIdleReplica(t)
-			r.requireOutcome(kindCommitted, r.newDelete("key"))
-			r.advanceTime(correctMs)
-			r.leaderSkewMs = skewMs
-			for range 3 * testRetentionMs / 5000 {
-				r.advanceTime(5000)
-				r.apply(r.newDelete("key"))
+	for revision := range protocol.LatestRevision + 1 {
+		for _, skewMs := range []int64{10 * testYearMs, -10 * testYearMs, -testStartUnixMs} {
+			for _, correctMs := range []uint64{0, 1000, 3 * testRetentionMs} {
+				r := newIdleReplica(t)
+				r.revision = revision
+				r.requireOutcome(kindCommitted, r.newDelete("key"))
+				r.advanceTime(correctMs)
+				r.leaderSkewMs = skewMs
+				for range 3 * testRetentionMs / 5000 {
+					r.advanceTime(5000)
+					r.apply(r.newDelete("key"))
+				}
+				r.leaderSkewMs = 0
+				r.applyTick(1000)
+				put := r.newPut("key")
+				first := r.requireOutcome(kindCommitted, put)
+				r.advanceTime(testRetentionMs / 2)
+				require.Equal(t, first.Version, r.requireOutcome(kindCommitted, put).Version)
+				r.requireOutcome(kindCommitted, r.newDelete("key"))
+				r.requireNoLeak()
 			}
-			r.leaderSkewMs = 0
-			r.applyTick(1000)
-			put := r.newPut("key")
-			first := r.requireOutcome(kindCommitted, put)
-			r.advanceTime(testRetentionMs / 2)
-			require.Equal(t, first.Version, r.requireOutcome(kindCommitted, put).Version)
-			r.requireOutcome(kindCommitted, r.newDelete("key"))
-			r.requireNoLeak()
 		}
 	}
 }
 
 func TestShardRecoversFromWrongClockOnLeaderAndClient(t *testing.T) {
-	r := newIdleReplica(t)
-	r.nowUnixMs += testYearMs
-	r.applyTick(0)
-	r.putObject("key")
-	r.advanceTime(testRetentionMs - 1000)
-	r.nowUnixMs -= testYearMs
-	r.advanceTime(2 * testRetentionMs)
-	r.putObject("key")
+	for revision := range protocol.LatestRevision + 1 {
+		r := newIdleReplica(t)
+		r.revision = revision
+		r.nowUnixMs += testYearMs
+		r.applyTick(0)
+		r.putObject("key")
+		r.advanceTime(testRetentionMs - 1000)
+		r.nowUnixMs -= testYearMs
+		r.advanceTime(2 * testRetentionMs)
+		r.putObject("key")
+	}
 }
 
 func TestClockJumpDoesNotExpireOutcomes(t *testing.T) {
-	r := newReplica(t)
-	put := r.newPut("key")
-	r.requireOutcome(kindCommitted, put)
-	r.leaderSkewMs = testYearMs
-	r.advanceTime(testRetentionMs / 2)
-	r.requireOutcome(kindCommitted, newResolve(put))
-	r.putObject("key")
+	for revision := range protocol.LatestRevision + 1 {
+		r := newReplicaAtRevision(t, revision)
+		put := r.newPut("key")
+		r.requireOutcome(kindCommitted, put)
+		r.leaderSkewMs = testYearMs
+		r.isClockUnconfirmed = true
+		r.advanceTime(testRetentionMs / 2)
+		r.requireOutcome(kindCommitted, newResolve(put))
+		r.putObject("key")
+	}
 }
 
 func TestObjectIteratorListsPrefixInByteOrder(t *testing.T) {

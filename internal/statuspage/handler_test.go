@@ -58,6 +58,13 @@ func TestPageShowsTheClusterState(t *testing.T) {
 	}
 }
 
+func TestPageShowsClockSkew(t *testing.T) {
+	status := newTestStatus(8, 3, 16)
+	status.Nodes[0].ClockSkewMs = 90_000
+	_, body := fetchPage(t, startPage(t, status, nil), http.MethodGet, "admin", testSecret)
+	require.Contains(t, body, "clock 1m30s ahead")
+}
+
 func TestPageWithoutHistoryOrReports(t *testing.T) {
 	status := newTestStatus(8, 3, 16)
 	status.History, status.Map.Disks = nil, nil

@@ -160,6 +160,9 @@ func (p *page) addProblems(entry server) {
 	if entry.Condition != "ok" && entry.Condition != "disk-fault" {
 		p.Problems = append(p.Problems, problem{Server: entry, Condition: entry.Condition})
 	}
+	if entry.DescribeClockSkew() != "" {
+		p.Problems = append(p.Problems, problem{Server: entry, Condition: "clock-skew"})
+	}
 	for _, disk := range entry.Disks {
 		if condition := classifyDisk(disk); condition != "ok" && (condition != "lost" || entry.State != "lost") {
 			p.Problems = append(p.Problems, problem{Server: entry, Disk: &disk, Condition: condition})

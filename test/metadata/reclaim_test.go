@@ -59,6 +59,10 @@ func TestOutageAndClockJumpsExpireNoLease(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.putObjects()
 		f.putObjects()
+		// The storage servers are the majority, so the cluster's time jumps too.
+		for _, node := range f.ListNodes(config.RoleStorage) {
+			node.SetClockOffset(30 * time.Minute)
+		}
 		for index, node := range f.listMetadataNodes() {
 			node.SetClockOffset(time.Duration(index-1) * 30 * time.Minute)
 			f.Network.Isolate(node.Config.Name)

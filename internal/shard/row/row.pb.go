@@ -31,7 +31,7 @@ type State struct {
 	// From the last tick.
 	ReadLeaseMs        uint64 `protobuf:"varint,4,opt,name=read_lease_ms,json=readLeaseMs,proto3" json:"read_lease_ms,omitempty"`
 	WriteIdRetentionMs uint64 `protobuf:"varint,5,opt,name=write_id_retention_ms,json=writeIdRetentionMs,proto3" json:"write_id_retention_ms,omitempty"`
-	// A rate-limited estimate of the wall clock, and the shard time of its last jump forward.
+	// An estimate of the wall clock and, at Revision0, the shard time of its last jump forward.
 	ClockUnixMs   int64  `protobuf:"varint,6,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
 	ClockJumpMs   uint64 `protobuf:"varint,7,opt,name=clock_jump_ms,json=clockJumpMs,proto3" json:"clock_jump_ms,omitempty"`
 	HorizonUnixMs int64  `protobuf:"varint,8,opt,name=horizon_unix_ms,json=horizonUnixMs,proto3" json:"horizon_unix_ms,omitempty"`
@@ -44,6 +44,10 @@ type State struct {
 	// The key suffix of the next stripe row of a partly processed release.
 	ReleasePosition []byte `protobuf:"bytes,12,opt,name=release_position,json=releasePosition,proto3" json:"release_position,omitempty"`
 	HasMoreWork     bool   `protobuf:"varint,13,opt,name=has_more_work,json=hasMoreWork,proto3" json:"has_more_work,omitempty"`
+	// Unset until the first tick at Revision1 with a confirmed clock.
+	ClockWindow *ClockWindow `protobuf:"bytes,20,opt,name=clock_window,json=clockWindow,proto3" json:"clock_window,omitempty"`
+	// Until this shard time, no client's attempt is accepted, because the horizon was lowered.
+	QuarantineEndMs uint64 `protobuf:"varint,21,opt,name=quarantine_end_ms,json=quarantineEndMs,proto3" json:"quarantine_end_ms,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -169,6 +173,83 @@ func (x *State) GetHasMoreWork() bool {
 	return false
 }
 
+func (x *State) GetClockWindow() *ClockWindow {
+	if x != nil {
+		return x.ClockWindow
+	}
+	return nil
+}
+
+func (x *State) GetQuarantineEndMs() uint64 {
+	if x != nil {
+		return x.QuarantineEndMs
+	}
+	return 0
+}
+
+// ClockWindow holds the lowest offset, clock_unix_ms minus shard_time_ms, in each of two consecutive periods.
+// A period lasts for write_id_retention of shard time.
+type ClockWindow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard time at which the current period began.
+	StartMs             uint64 `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	MinOffsetMs         int64  `protobuf:"varint,2,opt,name=min_offset_ms,json=minOffsetMs,proto3" json:"min_offset_ms,omitempty"`
+	PreviousMinOffsetMs int64  `protobuf:"varint,3,opt,name=previous_min_offset_ms,json=previousMinOffsetMs,proto3" json:"previous_min_offset_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ClockWindow) Reset() {
+	*x = ClockWindow{}
+	mi := &file_row_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockWindow) ProtoMessage() {}
+
+func (x *ClockWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_row_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockWindow.ProtoReflect.Descriptor instead.
+func (*ClockWindow) Descriptor() ([]byte, []int) {
+	return file_row_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClockWindow) GetStartMs() uint64 {
+	if x != nil {
+		return x.StartMs
+	}
+	return 0
+}
+
+func (x *ClockWindow) GetMinOffsetMs() int64 {
+	if x != nil {
+		return x.MinOffsetMs
+	}
+	return 0
+}
+
+func (x *ClockWindow) GetPreviousMinOffsetMs() int64 {
+	if x != nil {
+		return x.PreviousMinOffsetMs
+	}
+	return 0
+}
+
 // Cursor holds two keys of a queue, without the shard's prefix and the table tag.
 type Cursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -182,7 +263,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_row_proto_msgTypes[1]
+	mi := &file_row_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +275,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[1]
+	mi := &file_row_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +288,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{1}
+	return file_row_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Cursor) GetProcessed() []byte {
@@ -242,7 +323,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_row_proto_msgTypes[2]
+	mi := &file_row_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +335,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[2]
+	mi := &file_row_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +348,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{2}
+	return file_row_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Bucket) GetObjectCount() uint64 {
@@ -334,7 +415,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_row_proto_msgTypes[3]
+	mi := &file_row_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +427,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[3]
+	mi := &file_row_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +440,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{3}
+	return file_row_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Version) GetObject() *protocol.Object {
@@ -413,7 +494,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_row_proto_msgTypes[4]
+	mi := &file_row_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +506,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[4]
+	mi := &file_row_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +519,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{4}
+	return file_row_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Attempt) GetStripe() *protocol.Stripe {
@@ -481,7 +562,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_row_proto_msgTypes[5]
+	mi := &file_row_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +574,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[5]
+	mi := &file_row_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +587,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{5}
+	return file_row_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Copy) GetFragmentId() []byte {
@@ -543,7 +624,7 @@ type Garbage struct {
 
 func (x *Garbage) Reset() {
 	*x = Garbage{}
-	mi := &file_row_proto_msgTypes[6]
+	mi := &file_row_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +636,7 @@ func (x *Garbage) String() string {
 func (*Garbage) ProtoMessage() {}
 
 func (x *Garbage) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[6]
+	mi := &file_row_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +649,7 @@ func (x *Garbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Garbage.ProtoReflect.Descriptor instead.
 func (*Garbage) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{6}
+	return file_row_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Garbage) GetVersion() *Version {
@@ -604,7 +685,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_row_proto_msgTypes[7]
+	mi := &file_row_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +697,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[7]
+	mi := &file_row_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +710,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{7}
+	return file_row_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outcome) GetOutcome() *protocol.Outcome {
@@ -667,7 +748,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_row_proto_msgTypes[8]
+	mi := &file_row_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +760,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[8]
+	mi := &file_row_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +773,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{8}
+	return file_row_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Upload) GetUpload() *protocol.Upload {
@@ -737,7 +818,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_row_proto_msgTypes[9]
+	mi := &file_row_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +830,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[9]
+	mi := &file_row_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +843,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{9}
+	return file_row_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -808,7 +889,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_row_proto_msgTypes[10]
+	mi := &file_row_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +901,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[10]
+	mi := &file_row_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +914,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{10}
+	return file_row_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Timer) GetBucketId() uint32 {
@@ -881,7 +962,7 @@ type ClosedUpload struct {
 
 func (x *ClosedUpload) Reset() {
 	*x = ClosedUpload{}
-	mi := &file_row_proto_msgTypes[11]
+	mi := &file_row_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +974,7 @@ func (x *ClosedUpload) String() string {
 func (*ClosedUpload) ProtoMessage() {}
 
 func (x *ClosedUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[11]
+	mi := &file_row_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +987,7 @@ func (x *ClosedUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedUpload.ProtoReflect.Descriptor instead.
 func (*ClosedUpload) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{11}
+	return file_row_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClosedUpload) GetIsAborted() bool {
@@ -920,7 +1001,7 @@ var File_row_proto protoreflect.FileDescriptor
 
 const file_row_proto_rawDesc = "" +
 	"\n" +
-	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\"\xf9\x03\n" +
+	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\"\xe2\x04\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -936,7 +1017,13 @@ const file_row_proto_rawDesc = "" +
 	" \x01(\x04R\x0estaleGarbageMs\x12-\n" +
 	"\acursors\x18\v \x03(\v2\x13.cpstore.row.CursorR\acursors\x12)\n" +
 	"\x10release_position\x18\f \x01(\fR\x0freleasePosition\x12\"\n" +
-	"\rhas_more_work\x18\r \x01(\bR\vhasMoreWork\"@\n" +
+	"\rhas_more_work\x18\r \x01(\bR\vhasMoreWork\x12;\n" +
+	"\fclock_window\x18\x14 \x01(\v2\x18.cpstore.row.ClockWindowR\vclockWindow\x12*\n" +
+	"\x11quarantine_end_ms\x18\x15 \x01(\x04R\x0fquarantineEndMs\"\x81\x01\n" +
+	"\vClockWindow\x12\x19\n" +
+	"\bstart_ms\x18\x01 \x01(\x04R\astartMs\x12\"\n" +
+	"\rmin_offset_ms\x18\x02 \x01(\x03R\vminOffsetMs\x123\n" +
+	"\x16previous_min_offset_ms\x18\x03 \x01(\x03R\x13previousMinOffsetMs\"@\n" +
 	"\x06Cursor\x12\x1c\n" +
 	"\tprocessed\x18\x01 \x01(\fR\tprocessed\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\fR\atrimmed\"\x8e\x02\n" +
@@ -1010,39 +1097,41 @@ func file_row_proto_rawDescGZIP() []byte {
 	return file_row_proto_rawDescData
 }
 
-var file_row_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_row_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_row_proto_goTypes = []any{
 	(*State)(nil),            // 0: cpstore.row.State
-	(*Cursor)(nil),           // 1: cpstore.row.Cursor
-	(*Bucket)(nil),           // 2: cpstore.row.Bucket
-	(*Version)(nil),          // 3: cpstore.row.Version
-	(*Attempt)(nil),          // 4: cpstore.row.Attempt
-	(*Copy)(nil),             // 5: cpstore.row.Copy
-	(*Garbage)(nil),          // 6: cpstore.row.Garbage
-	(*Outcome)(nil),          // 7: cpstore.row.Outcome
-	(*Upload)(nil),           // 8: cpstore.row.Upload
-	(*Part)(nil),             // 9: cpstore.row.Part
-	(*Timer)(nil),            // 10: cpstore.row.Timer
-	(*ClosedUpload)(nil),     // 11: cpstore.row.ClosedUpload
-	(*protocol.Object)(nil),  // 12: cpstore.Object
-	(*protocol.Stripe)(nil),  // 13: cpstore.Stripe
-	(*protocol.Outcome)(nil), // 14: cpstore.Outcome
-	(*protocol.Upload)(nil),  // 15: cpstore.Upload
+	(*ClockWindow)(nil),      // 1: cpstore.row.ClockWindow
+	(*Cursor)(nil),           // 2: cpstore.row.Cursor
+	(*Bucket)(nil),           // 3: cpstore.row.Bucket
+	(*Version)(nil),          // 4: cpstore.row.Version
+	(*Attempt)(nil),          // 5: cpstore.row.Attempt
+	(*Copy)(nil),             // 6: cpstore.row.Copy
+	(*Garbage)(nil),          // 7: cpstore.row.Garbage
+	(*Outcome)(nil),          // 8: cpstore.row.Outcome
+	(*Upload)(nil),           // 9: cpstore.row.Upload
+	(*Part)(nil),             // 10: cpstore.row.Part
+	(*Timer)(nil),            // 11: cpstore.row.Timer
+	(*ClosedUpload)(nil),     // 12: cpstore.row.ClosedUpload
+	(*protocol.Object)(nil),  // 13: cpstore.Object
+	(*protocol.Stripe)(nil),  // 14: cpstore.Stripe
+	(*protocol.Outcome)(nil), // 15: cpstore.Outcome
+	(*protocol.Upload)(nil),  // 16: cpstore.Upload
 }
 var file_row_proto_depIdxs = []int32{
-	1,  // 0: cpstore.row.State.cursors:type_name -> cpstore.row.Cursor
-	12, // 1: cpstore.row.Version.object:type_name -> cpstore.Object
-	13, // 2: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
-	13, // 3: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
-	5,  // 4: cpstore.row.Attempt.retired_copies:type_name -> cpstore.row.Copy
-	3,  // 5: cpstore.row.Garbage.version:type_name -> cpstore.row.Version
-	14, // 6: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
-	15, // 7: cpstore.row.Upload.upload:type_name -> cpstore.Upload
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	2,  // 0: cpstore.row.State.cursors:type_name -> cpstore.row.Cursor
+	1,  // 1: cpstore.row.State.clock_window:type_name -> cpstore.row.ClockWindow
+	13, // 2: cpstore.row.Version.object:type_name -> cpstore.Object
+	14, // 3: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
+	14, // 4: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
+	6,  // 5: cpstore.row.Attempt.retired_copies:type_name -> cpstore.row.Copy
+	4,  // 6: cpstore.row.Garbage.version:type_name -> cpstore.row.Version
+	15, // 7: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
+	16, // 8: cpstore.row.Upload.upload:type_name -> cpstore.Upload
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_row_proto_init() }
@@ -1056,7 +1145,7 @@ func file_row_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_row_proto_rawDesc), len(file_row_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

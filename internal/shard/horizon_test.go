@@ -1,0 +1,123 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// newPutWithSkew returns a put from a client whose clock is ahead by skewMs.
+func (r *replica) newPutWithSkew(skewMs int64) *protocol.Command {
+	r.nowUnixMs += skewMs
+	defer func() { r.nowUnixMs -= skewMs }()
+	return r.newPut("key")
+}
+
+func TestUUIDv8CommitsOnceWithinRetentionWhateverTheClocks(t *testing.T) {
+	skews := rapid.SampledFrom([]int64{0, testRetentionMs - 1000, 1000 - testRetentionMs, testYearMs, -testYearMs})
+	rapid.Check(t, func(t *rapid.T) {
+		r := newReplica(t)
+		advanceWithSkew := func(maxDurationMs uint64) {
+			r.leaderSkewMs = skews.Draw(t, "leaderSkewMs")
+			r.isClockUnconfirmed = rapid.Bool().Draw(t, "isClockUnconfirmed")
+			r.advanceTime(maxDurationMs - rapid.Uint64Max(maxDurationMs).Draw(t, "shortfallMs"))
+		}
+		advanceWithSkew(3 * testRetentionMs)
+		write := r.newWriteV8()
+		versions := map[uint64]bool{}
+		const tryCount = 6
+		for range tryCount {
+			put := r.newPut("key")
+			write.IssuedUnixMs = r.nowUnixMs + skews.Draw(t, "clientSkewMs")
+			put.GetCommit().Write = write
+			if outcome := r.apply(put).Outcome; outcome != nil {
+				versions[outcome.Version] = true
+			}
+			advanceWithSkew(testRetentionMs / (tryCount - 1))
+		}
+		require.LessOrEqual(t, len(versions), 1)
+	})
+}
+
+func TestUnconfirmedClockRefusesNoWriteAndDelaysNoExpiry(t *testing.T) {
+	for _, skewMs := range []int64{testYearMs, -testYearMs} {
+		r := newReplica(t)
+		r.leaderSkewMs = skewMs
+		r.isClockUnconfirmed = true
+		for range 4 {
+			r.apply(newAbortAttempt(r.newPutWithSkew(skewMs).GetCommit().Stripe.AttemptId))
+			r.putObject("key")
+			r.advanceTime(pastRetentionMs)
+			require.Equal(t, r.nowUnixMs-pastRetentionMs+1, r.shard.GetStats().HorizonUnixMs)
+		}
+	}
+}
+
+func TestUnconfirmedClockMakesFutureIDRetryable(t *testing.T) {
+	r := newReplica(t)
+	r.isClockUnconfirmed = true
+	r.requireRefusal(protocol.Code_UNAVAILABLE, r.newPutWithSkew(2*maxFutureMs))
+}
+
+func TestConfirmedClockBehindDoesNotLowerHorizon(t *testing.T) {
+	r := newReplica(t)
+	put := r.newPut("key")
+	r.requireOutcome(kindCommitted, put)
+	for _, r.leaderSkewMs = range []int64{0, -testYearMs} {
+		r.advanceTime(pastRetentionMs)
+	}
+	r.requireRefusal(protocol.Code_WRITE_ID_EXPIRED, r.restagePut(put))
+}
+
+func TestHorizonKeepsAdvancingAfterUpgrade(t *testing.T) {
+	r := newReplicaAtRevision(t, protocol.Revision0)
+	for _, r.revision = range []uint32{protocol.Revision0, protocol.Revision1} {
+		const trimIntervalMs = testRetentionMs / 8
+		for range 2 * testRetentionMs / trimIntervalMs {
+			r.putObject("key")
+			r.advanceTime(trimIntervalMs)
+			if r.revision == protocol.Revision1 {
+				require.InDelta(t, r.nowUnixMs-testRetentionMs, r.shard.GetStats().HorizonUnixMs, trimIntervalMs)
+			}
+		}
+	}
+}
+
+func TestUpgradeRepairsHorizonInTheFuture(t *testing.T) {
+	r := newReplicaAtRevision(t, protocol.Revision0)
+	forgotten := r.newPut("key")
+	r.requireOutcome(kindCommitted, forgotten)
+	r.leaderSkewMs = testYearMs
+	future := r.newPut("key")
+	future.GetCommit().Write = r.newWriteV8()
+	future.GetCommit().Write.IssuedUnixMs += testYearMs
+	r.requireOutcome(kindCommitted, future)
+	r.advanceTime(3 * testRetentionMs)
+	r.leaderSkewMs = 0
+	r.advanceTime(testRetentionMs)
+	r.requireRefusal(protocol.Code_WRITE_ID_EXPIRED, r.newPut("key"))
+	// The storage servers delete the fragments of both puts.
+	deadPuts := []*protocol.Command{r.newPutWithSkew(maxFutureMs), r.newPutWithSkew(maxFutureMs + 60_000)}
+	for _, put := range deadPuts {
+		r.requireVerdict(verdictDead, put.GetCommit().Stripe)
+		copy(put.GetCommit().Write.Id, rowKey{}.addUnixMilli(r.nowUnixMs+maxFutureMs+60_000))
+	}
+
+	r.revision = protocol.Revision1
+	r.advanceTime(maxFutureMs / 2)
+	r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, deadPuts[1])
+	r.advanceTime(maxFutureMs/2 + MaxTickElapsedMs)
+	for _, put := range deadPuts {
+		r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, put)
+	}
+	r.requireRefusal(protocol.Code_WRITE_ID_EXPIRED, r.restagePut(forgotten))
+	put := r.newPut("key")
+	put.GetCommit().Write = r.newWriteV8()
+	r.requireOutcome(kindCommitted, put)
+	r.requireOutcome(kindCommitted, r.newDelete("key"))
+	r.advanceTime(60_000)
+	r.requireNoLeak()
+}
