@@ -51,7 +51,8 @@ had `GOMAXPROCS=4`. Other work kept the load average at 34 to 63 on 32 cores, so
 | download, absent directory | 1.24 (0.51–1.63); 3.0 | 0.70 (0.59–1.73); 1.8 |
 | download, existing directory | 1.46 (0.52–1.76); 5.2 | 1.57 (0.58–1.89); 5.2 |
 
-Two costs are real: a repeated publish now looks up each object, and an existing directory costs one rename per top-level entry.
+Two costs are real: a repeated publish now looks up each object, and an existing directory costs one rename per top-level entry
+(0.34 to 0.56 s for 10,000, measured alone).
 
 ## Manifest decoding
 

@@ -12,9 +12,10 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/curlew-genomics/cpstore/internal/localfile"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/curlew-genomics/cpstore/internal/localfile"
 )
 
 const maxFileBytes = 16 << 20
