@@ -62,7 +62,7 @@ test-release: dist
 
 # Upgrades a loaded cluster from the last release, which it builds from the git history.
 test-upgrade:
-	GOFLAGS="$$GOFLAGS -tags=upgrade,assertions" go test -count 1 -timeout 20m -v -run TestRollingUpgrade ./test/operations
+	GOFLAGS="$$GOFLAGS -tags=upgrade,assertions" go test -count 1 -timeout 20m -v -run Upgrade ./test/operations
 
 lint:
 	go vet ./...

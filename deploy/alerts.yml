@@ -46,6 +46,13 @@ groups:
         annotations:
           summary: "A stripe needs {{ $value }} more machines or racks with free space."
           description: "Puts fail. Restart the storage servers that are down, free space, or add servers."
+      - alert: CpstoreRecoveryUnconfirmed
+        expr: max(cpstore_cluster_unconfirmed_recovery_shards) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} recovered shards reclaim no space."
+          description: "Finish the recovery procedure in docs/operations.md, which ends with cpstore confirm-recovery."
       - alert: CpstoreRepairStalled
         expr: max(cpstore_cluster_degraded_stripes) > 0 and max(cpstore_cluster_degraded_stripes) >= max(cpstore_cluster_degraded_stripes offset 30m)
         for: 30m

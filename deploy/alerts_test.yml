@@ -11,6 +11,7 @@ tests:
       - {series: 'cpstore_cluster_degraded_stripes{instance="metadata-1"}', values: 0x90}
       - {series: 'cpstore_cluster_down_nodes{instance="metadata-1"}', values: 0x90}
       - {series: 'cpstore_cluster_uncounted_shards{instance="metadata-1"}', values: 0x90}
+      - {series: 'cpstore_cluster_unconfirmed_recovery_shards{instance="metadata-1"}', values: 0x90}
       - {series: 'cpstore_cluster_missing_failure_domains{instance="metadata-1"}', values: 0x90}
       - {series: 'cpstore_cluster_offline_disks{instance="metadata-1"}', values: 0x90}
       - {series: 'cpstore_cluster_free_bytes{instance="metadata-1"}', values: 20x90}
@@ -57,6 +58,7 @@ tests:
       - {series: 'cpstore_cluster_degraded_stripes{instance="metadata-1"}', values: 500x90}
       - {series: 'cpstore_cluster_down_nodes{instance="metadata-1"}', values: 3x90}
       - {series: 'cpstore_cluster_uncounted_shards{instance="metadata-1"}', values: 1x90}
+      - {series: 'cpstore_cluster_unconfirmed_recovery_shards{instance="metadata-1"}', values: 1x90}
       - {series: 'cpstore_cluster_missing_failure_domains{instance="metadata-1"}', values: 1x90}
       - {series: 'cpstore_cluster_offline_disks{instance="metadata-1"}', values: 1x90}
       - {series: 'cpstore_cluster_free_bytes{instance="metadata-1"}', values: 10x90}
@@ -92,6 +94,7 @@ tests:
           - {labels: '{alertname="CpstoreCapacityLow"}', value: 1}
           - {labels: '{alertname="CpstoreDiskNearlyFull"}', value: 1}
           - {labels: '{alertname="CpstoreRepairStalled"}', value: 1}
+          - {labels: '{alertname="CpstoreRecoveryUnconfirmed"}', value: 1}
           - {labels: '{alertname="CpstoreStripesUncounted"}', value: 1}
           - {labels: '{alertname="CpstoreDeletesStalled"}', value: 1}
   - name: a restart, and backlogs that shrink, raise nothing

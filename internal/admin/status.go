@@ -31,6 +31,10 @@ type Status struct {
 	// UncountedShardCount counts the shards whose stripe counts do not yet reflect the present failures.
 	// Unless it is 0, DegradedStripeCount and UnreadableStripeCount may be too low.
 	UncountedShardCount uint32 `json:"uncounted_shard_count"`
+	// UnconfirmedRecoveryShardCount counts the recovered shards that delete no fragment until ConfirmRecovery.
+	UnconfirmedRecoveryShardCount uint32 `json:"unconfirmed_recovery_shard_count"`
+	// SearchingShardCount counts those of them that may yet find moved fragments on the reachable disks.
+	SearchingShardCount uint32 `json:"searching_shard_count"`
 
 	Capacity    Capacity    `json:"capacity"`
 	Repair      Repair      `json:"repair"`
@@ -189,6 +193,12 @@ func (s *Status) addGroup(view *clustermap.View, group *protocol.GroupStatus, un
 	s.ObjectCount += report.GetObjectCount()
 	s.ObjectBytes += report.GetObjectBytes()
 	s.Reclamation.QueuedDeleteCount += report.GetQueuedDeleteCount()
+	if view.Group(group.GroupId).HasUnconfirmedRecovery() {
+		s.UnconfirmedRecoveryShardCount++
+		if repair.GetIsSearching() || !isCountCurrent(group, unreachableDisksHash) {
+			s.SearchingShardCount++
+		}
+	}
 	if !isCountCurrent(group, unreachableDisksHash) {
 		s.UncountedShardCount++
 	}

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"context"
 	"log/slog"
 
 	"github.com/spf13/cobra"
 
+	"github.com/curlew-genomics/cpstore/internal/admin"
 	"github.com/curlew-genomics/cpstore/internal/node"
+	"github.com/curlew-genomics/cpstore/internal/routing"
 )
 
 const recoveryWarning = "Acknowledged writes, deletes and key revocations that reached no survivor are LOST for good."
@@ -31,9 +34,32 @@ func (a *application) newRecoverCommand() *cobra.Command {
 				return err
 			}
 			return a.printResult(map[string]any{"node": nodeConfig.Name, "is_recovered": true},
-				"%s now holds every group. %s\nStart it, then the other metadata servers with empty directories, and run 'cpstore fsck'.", nodeConfig.Name, recoveryWarning)
+				"%s now holds every group. %s\nStart it, then the other metadata servers with empty directories.\n"+
+					"No fragment is deleted until you run 'cpstore confirm-recovery'. See docs/operations.md.",
+				nodeConfig.Name, recoveryWarning)
 		},
 	}
 	command.Flags().BoolVar(&isLossAccepted, "accept-data-loss", false, "confirm that the newest acknowledged writes may be lost")
+	return command
+}
+
+func (a *application) newConfirmRecoveryCommand() *cobra.Command {
+	var isForced bool
+	command := &cobra.Command{
+		Use:   "confirm-recovery",
+		Short: "Accept the recovered metadata, and resume reclamation",
+		Long: "After 'cpstore recover', no fragment is deleted, so the recovery can be repeated from a better copy.\n" +
+			"This command irreversibly lets the cluster delete the fragments that its metadata does not reference.",
+		Args: cobra.NoArgs,
+		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, _ []string) error {
+			shardCount, err := admin.ConfirmRecovery(ctx, router, isForced)
+			if err != nil {
+				return err
+			}
+			result := map[string]any{"confirmed_shard_count": shardCount}
+			return a.printResult(result, "confirmed the recovery of %d shards", shardCount)
+		}),
+	}
+	command.Flags().BoolVar(&isForced, "force", false, "confirm although stripes lack fragments that may yet be found")
 	return command
 }

@@ -90,7 +90,8 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newWaitCommand(), a.newResolveCommand(), a.newWriteIDCommand(), a.newBucketCommand())
 	addGroup("Runs", a.newPublishCommand(), a.newDownloadCommand())
 	addGroup("Administration", a.newStatusCommand(), a.newFsckCommand(), a.newLocateCommand(), a.newKeyCommand(), a.newDrainCommand(), a.newSettingsCommand(), a.newBenchCommand())
-	addGroup("Servers", append(a.newNodeCommands(), a.newDevCommand(), a.newInitCommand(), a.newStartCommand(), a.newRecoverCommand())...)
+	addGroup("Servers", append(a.newNodeCommands(), a.newDevCommand(), a.newInitCommand(), a.newStartCommand(),
+		a.newRecoverCommand(), a.newConfirmRecoveryCommand())...)
 	root.AddCommand(a.newVersionCommand())
 	return root
 }

@@ -80,6 +80,9 @@ func formatStatus(status *admin.Status) string {
 	if status.UncountedShardCount > 0 {
 		fmt.Fprintf(&text, "              %d shards are not yet counted\n", status.UncountedShardCount)
 	}
+	if notice := status.DescribeRecovery(); notice != "" {
+		fmt.Fprintf(&text, "recovery:     %s\n", notice)
+	}
 	fmt.Fprintf(&text, "repair:       %d fragments rebuilt, %s/s; %d disks lost, %d draining\n",
 		repair.RepairedFragmentCount, humanize.IBytes(uint64(repair.BytesPerSecond)), repair.LostDiskCount, repair.DrainingDiskCount)
 	fmt.Fprintf(&text, "reclamation:  %d deletes queued, %d fragments unconfirmed (oldest %.0f s)",

@@ -80,9 +80,12 @@ func PruneBuckets(buckets []*protocol.Bucket, prunedEpoch uint64) []*protocol.Bu
 	return slices.DeleteFunc(slices.Clone(buckets), func(bucket *protocol.Bucket) bool { return IsPrunable(bucket) && bucket.Epoch <= prunedEpoch })
 }
 
-// RecoveryEpochGap is added to the epoch when lost metadata is recovered. A process may have cached records
-// that the recovery lost, so a Delta over half of this gap or more is the complete map.
+// RecoveryEpochGap is the least by which a recovery of lost metadata raises the epoch.
+// A process may have cached records that the recovery lost, so a Delta that may span one is the complete map.
 const RecoveryEpochGap = 1 << 21
+
+// MayBeRecoveredSince reports whether a recovery may lie between epoch and v.
+func (v *View) MayBeRecoveredSince(epoch uint64) bool { return epoch+RecoveryEpochGap/2 <= v.Epoch() }
 
 // Delta returns the records that changed after afterEpoch, secrets included; 0 gives the complete map.
 // So does an afterEpoch that precedes a dropped tombstone. The caller owns the message and its slices, but not the records.
@@ -90,7 +93,7 @@ func (v *View) Delta(afterEpoch uint64) *protocol.ClusterMap {
 	if afterEpoch < v.prunedEpoch {
 		afterEpoch = 0
 	}
-	if afterEpoch+RecoveryEpochGap/2 <= v.epoch {
+	if v.MayBeRecoveredSince(afterEpoch) {
 		afterEpoch = 0
 	}
 	delta := &protocol.ClusterMap{

@@ -31,6 +31,7 @@ func (s *Service) registerHandlers() {
 	handleChange(s, protocol.Method_DRAIN_DISK, rpc.AccessAdmin, func(d *draft, request *protocol.DrainDiskRequest) error {
 		return d.drainDisk(request.DiskId)
 	})
+	handleChange(s, protocol.Method_CONFIRM_RECOVERY, rpc.AccessAdmin, (*draft).confirmRecovery)
 	handleChange(s, protocol.Method_UPDATE_SETTINGS, rpc.AccessAdmin, func(d *draft, request *protocol.UpdateSettingsRequest) error {
 		return d.updateSettings(request.Settings)
 	})

@@ -2,6 +2,8 @@ package control
 
 import (
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -9,9 +11,12 @@ import (
 
 // NewRecoveredMap returns the successor of a surviving map in which every group has one replica, on the new
 // store of survivor. The stores of all other metadata servers are void, so they quarantine themselves.
-func NewRecoveredMap(surviving *protocol.ClusterMap, survivor *protocol.Node) (*protocol.ClusterMap, error) {
+// The epoch follows unixSeconds, so that it also exceeds those after an earlier recovery from the same map.
+func NewRecoveredMap(
+	surviving *protocol.ClusterMap, survivor *protocol.Node, unixSeconds uint64,
+) (*protocol.ClusterMap, error) {
 	d := &draft{ClusterMap: surviving.CloneVT()}
-	d.Epoch += clustermap.RecoveryEpochGap
+	d.Epoch = max(d.Epoch+clustermap.RecoveryEpochGap, unixSeconds*clustermap.RecoveryEpochGap)
 	self := d.findNode(survivor.Name)
 	if self.GetRole() != protocol.Role_ROLE_METADATA || !isInService(self.State) {
 		return nil, fmt.Errorf("the map at epoch %d has no metadata server %q, or it has been drained", surviving.Epoch, survivor.Name)
@@ -22,13 +27,43 @@ func NewRecoveredMap(surviving *protocol.ClusterMap, survivor *protocol.Node) (*
 		}
 	}
 	self.StoreId, self.Address, self.State, self.IsDown = survivor.StoreId, survivor.Address, stateActive, false
+	// A server of an earlier revision would reclaim before the confirmation.
+	self.Revision = protocol.LatestRevision
+	d.Settings.Revision = max(d.Settings.Revision, protocol.Revision1)
 	for _, group := range d.Groups {
-		group.Replicas = []*protocol.Replica{{Id: uint64(self.Id)<<32 | d.Epoch, StoreId: self.StoreId}}
+		group.Recovery = &protocol.Recovery{Epoch: d.Epoch, HorizonUnixMs: getRecoveredHorizon(group)}
+		replicaID := protocol.NewReplicaID(self.Id, uint32(d.Epoch))
+		group.Replicas = []*protocol.Replica{{Id: replicaID, StoreId: self.StoreId}}
 		group.PreferredLeaderNodeId = self.Id
 	}
 	d.reconcileRecoveredBuckets()
 	stampRecords(d.ClusterMap)
 	return d.ClusterMap, nil
+}
+
+// getRecoveredHorizon returns the horizon of the group's previous recovery, whose search may not have ended.
+func getRecoveredHorizon(group *protocol.Group) int64 {
+	if group.Recovery == nil {
+		return math.MaxInt64
+	}
+	return group.Recovery.HorizonUnixMs
+}
+
+// AddRecoveredShard adapts a map from NewRecoveredMap to a shard's copy, which may be older than the surviving map.
+// A removed disk that the copy has not fenced as such is drained again, since stripes may reference it.
+func AddRecoveredShard(
+	clusterMap *protocol.ClusterMap, shardID uint32, horizonUnixMs int64, fencedDisks map[uint32]protocol.State,
+) {
+	recovery := clusterMap.Groups[shardID].Recovery
+	recovery.HorizonUnixMs = min(recovery.HorizonUnixMs, horizonUnixMs)
+	for _, disk := range clusterMap.Disks {
+		if disk.State != stateRemoved || fencedDisks[disk.Id] == stateRemoved {
+			continue
+		}
+		disk.State = stateDraining
+		node := getRecord(clusterMap.Nodes, disk.NodeId)
+		node.State = min(node.State, stateDraining)
+	}
 }
 
 // AddRecoveredBuckets adds a bucket named recovered-ID for each ID up to highestID that the map lacks.
@@ -39,4 +74,21 @@ func AddRecoveredBuckets(clusterMap *protocol.ClusterMap, highestID uint32) {
 			Epoch: clusterMap.Epoch, Id: id, Name: fmt.Sprint("recovered-", id), SealGeneration: clusterMap.Epoch,
 		})
 	}
+}
+
+// mayLackRegistrations reports whether the map descends from an unconfirmed copy. It then admits the nodes and disks
+// that joined after that copy, and the shards delete none of their fragments.
+func (d *draft) mayLackRegistrations() bool {
+	return slices.ContainsFunc(d.Groups, func(group *protocol.Group) bool {
+		return group.Id == protocol.ControlGroupID && group.HasUnconfirmedRecovery()
+	})
+}
+
+func (d *draft) confirmRecovery(request *protocol.ConfirmRecoveryRequest) error {
+	for _, group := range d.Groups {
+		if group.HasUnconfirmedRecovery() && group.Recovery.Epoch <= request.KnownEpoch {
+			group.Recovery.IsConfirmed = true
+		}
+	}
+	return nil
 }

@@ -17,3 +17,23 @@ func TestBucketIDsInTheShardsAreNotReusedAfterRecovery(t *testing.T) {
 	require.Equal(t, "runs", getRecord(clusterMap.Buckets, 1).Name)
 	require.True(t, getRecord(clusterMap.Buckets, 3).EqualVT(&protocol.Bucket{Epoch: 7, Id: 3, Name: "recovered-3", SealGeneration: 7}))
 }
+
+func TestRecoveryDrainsRemovedDisksThatAnOlderShardMayReference(t *testing.T) {
+	clusterMap := &protocol.ClusterMap{
+		Nodes:  []*protocol.Node{{Id: 1, State: stateRemoved}},
+		Disks:  []*protocol.Disk{{Id: 1, NodeId: 1, State: stateRemoved}, {Id: 2, NodeId: 1, State: stateRemoved}},
+		Groups: []*protocol.Group{{Recovery: &protocol.Recovery{}}},
+	}
+	AddRecoveredShard(clusterMap, 0, 0, map[uint32]protocol.State{1: stateRemoved})
+	require.Equal(t, stateRemoved, clusterMap.Disks[0].State)
+	require.Equal(t, stateDraining, clusterMap.Disks[1].State)
+	require.Equal(t, stateDraining, clusterMap.Nodes[0].State)
+}
+
+func TestDelayedConfirmationConfirmsNoLaterRecovery(t *testing.T) {
+	d := newDraft(&protocol.ClusterMap{Groups: []*protocol.Group{{Recovery: &protocol.Recovery{Epoch: 7}}}})
+	require.NoError(t, d.confirmRecovery(&protocol.ConfirmRecoveryRequest{KnownEpoch: 6}))
+	require.True(t, d.Groups[0].HasUnconfirmedRecovery())
+	require.NoError(t, d.confirmRecovery(&protocol.ConfirmRecoveryRequest{KnownEpoch: 7}))
+	require.False(t, d.Groups[0].HasUnconfirmedRecovery())
+}

@@ -44,7 +44,7 @@ func (d *draft) registerNode(request *protocol.RegisterNodeRequest) (*protocol.R
 		return nil, err
 	}
 	node := d.findNode(request.Node.Name)
-	if node == nil && request.PreviousStartId != 0 {
+	if node == nil && request.PreviousStartId != 0 && !d.mayLackRegistrations() {
 		return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "node %q has registered before, but the cluster map does not list it: %s", request.Node.Name, lostMetadataAdvice)
 	}
 	if node.GetStartId() != request.StartId {
@@ -83,7 +83,7 @@ func (d *draft) checkRegistration(node *protocol.Node, request *protocol.Registe
 				listedDisk.Path, listed.Name, getRecord(d.Nodes, disk.NodeId).Name)
 		}
 		// Only a registered disk receives fragments. These shards would declare all of them dead.
-		if disk == nil && listedDisk.StoredBytes > 0 {
+		if disk == nil && listedDisk.StoredBytes > 0 && !d.mayLackRegistrations() {
 			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "disk %q of node %q holds %d bytes of fragments, but the cluster map does not list it: %s",
 				listedDisk.Path, listed.Name, listedDisk.StoredBytes, lostMetadataAdvice)
 		}

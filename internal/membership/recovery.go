@@ -6,9 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
+	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/control"
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/multiraft"
@@ -33,13 +37,21 @@ type RecoveryOptions struct {
 	FS                vfs.FS
 	ClusterID         string
 	Logger            *slog.Logger
+	// Time must be later than that of any earlier recovery which the sources do not include.
+	Time time.Time
 }
 
 // recovery is the state of one Recover call.
 type recovery struct {
 	RecoveryOptions
-	sources      []*multiraft.OfflineStore
+	sources      []recoverySource
 	survivingMap *protocol.ClusterMap
+}
+
+// recoverySource is a surviving store, and the last map that its replicas followed.
+type recoverySource struct {
+	store *multiraft.OfflineStore
+	view  *clustermap.View
 }
 
 // Recover builds a new store from the newest surviving replica of each shard and the newest surviving map, and
@@ -56,7 +68,7 @@ func Recover(ctx context.Context, options RecoveryOptions) error {
 		err = r.buildStore(ctx)
 	}
 	for _, source := range r.sources {
-		err = errors.Join(err, source.Close())
+		err = errors.Join(err, source.store.Close())
 	}
 	if err != nil {
 		return err
@@ -85,7 +97,7 @@ func (r *recovery) openSources() error {
 		if err != nil {
 			return err
 		}
-		r.sources = append(r.sources, source)
+		r.sources = append(r.sources, recoverySource{store: source, view: clustermap.New(record.Map)})
 		r.observeMap(record.Map)
 	}
 	if r.survivingMap == nil {
@@ -120,7 +132,7 @@ func (r *recovery) newStateMachine(groupID uint32) multiraft.StateMachine {
 func (r *recovery) chooseSources() (sources []*multiraft.OfflineStore, err error) {
 	var missingShardIDs []uint32
 	for shardID := range r.survivingMap.Settings.ShardCount {
-		source, err := multiraft.FindNewestStore(r.sources, shardID)
+		source, err := r.findNewestStore(shardID)
 		if err != nil {
 			return nil, err
 		}
@@ -132,6 +144,31 @@ func (r *recovery) chooseSources() (sources []*multiraft.OfflineStore, err error
 		return nil, fmt.Errorf("shards %v have no replica in %q: add the data directories of the other survivors", missingShardIDs, r.SourceDirectories)
 	}
 	return sources, nil
+}
+
+// findNewestStore returns the store with the newest replica of a shard, or nil. Raft terms restart
+// at a recovery, so only the replicas that descend from the latest one are compared.
+func (r *recovery) findNewestStore(shardID uint32) (*multiraft.OfflineStore, error) {
+	storesByEpoch := map[uint64][]*multiraft.OfflineStore{}
+	for _, source := range r.sources {
+		epoch := source.view.Group(shardID).GetRecovery().GetEpoch()
+		storesByEpoch[epoch] = append(storesByEpoch[epoch], source.store)
+	}
+	for _, epoch := range slices.Backward(slices.Sorted(maps.Keys(storesByEpoch))) {
+		store, err := multiraft.FindNewestStore(storesByEpoch[epoch], shardID)
+		if store != nil || err != nil {
+			return store, err
+		}
+	}
+	return nil, nil
+}
+
+// getHorizonLowerBound returns a lower bound of a shard's later ID horizons. An upgrade may lower one of Revision0.
+func getHorizonLowerBound(stats *shard.Stats) (unixMs int64) {
+	if stats.Revision == protocol.Revision0 {
+		return 0
+	}
+	return stats.HorizonUnixMs
 }
 
 // buildStore fills the recovery directory. The control group restarts with the recovered map as its genesis.
@@ -151,7 +188,8 @@ func (r *recovery) buildStore(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, host.Close()) }()
 	survivor := r.Node.CloneVT()
 	survivor.StoreId = host.StoreID()
-	recoveredMap, err := control.NewRecoveredMap(r.survivingMap, survivor)
+	unixSeconds := uint64(max(r.Time.Unix(), 0))
+	recoveredMap, err := control.NewRecoveredMap(r.survivingMap, survivor, unixSeconds)
 	if err != nil {
 		return err
 	}
@@ -159,11 +197,14 @@ func (r *recovery) buildStore(ctx context.Context) (err error) {
 	for index, source := range sources {
 		shardID := uint32(index)
 		machine := newShard(shardID)
-		if err := errors.Join(ctx.Err(), host.ImportGroup(source, shardID, replicaID), machine.Load(host.DB())); err != nil {
+		err := errors.Join(ctx.Err(), host.ImportGroup(source, shardID, replicaID, unixSeconds), machine.Load(host.DB()))
+		if err != nil {
 			return fmt.Errorf("recover shard %d: %w", shardID, err)
 		}
+		stats := machine.GetStats()
+		control.AddRecoveredShard(recoveredMap, shardID, getHorizonLowerBound(stats), stats.FencedDisks)
 		control.AddRecoveredBuckets(recoveredMap, machine.GetHighestBucketID())
-		r.Logger.Info("recovered a shard", "shard_id", shardID, "object_count", machine.GetStats().ObjectCount)
+		r.Logger.Info("recovered a shard", "shard_id", shardID, "object_count", stats.ObjectCount)
 	}
 	if err := host.BootstrapGroup(protocol.ControlGroupID, replicaID, []uint64{replicaID}); err != nil {
 		return err

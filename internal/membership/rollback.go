@@ -40,8 +40,9 @@ func (m *Member) checkForRollback(ctx context.Context) error {
 		if err := m.checkStoreIsCurrent(view); err != nil {
 			return false, err
 		}
-		return hasAllCoVoters(view, m.self, answers) ||
-			time.Since(startTime) >= coVoterGracePeriod && hasMajority(view, m.self, answers), nil
+		witnesses := listWitnesses(view, m.self)
+		hasQuorum := hasMajority(witnesses, answers) || hasRecoveryQuorum(view, witnesses, answers)
+		return hasAllCoVoters(view, m.self, answers) || (time.Since(startTime) >= coVoterGracePeriod && hasQuorum), nil
 	})
 }
 
@@ -130,14 +131,30 @@ func hasAllCoVoters(view *clustermap.View, self *protocol.Node, answers map[uint
 	return hasCoVoter
 }
 
-// hasMajority reports whether this node and those that answered are a majority of the witnessing nodes.
-func hasMajority(view *clustermap.View, self *protocol.Node, answers map[uint32]witnessAnswer) bool {
-	witnesses := listWitnesses(view, self)
-	answerCount := 1
+// hasMajority reports whether this node and those that answered are a majority of it and witnesses.
+func hasMajority(witnesses []*protocol.Node, answers map[uint32]witnessAnswer) bool {
+	return 2*(countAnswers(witnesses, answers)+1) > len(witnesses)+1
+}
+
+// hasRecoveryQuorum applies while no witness knows a later map than the first after a recovery. That map is as
+// old as its copy, so most of its storage servers may have been retired. A majority of the metadata servers
+// and one storage server then suffice: a store that had served would have sent them a later map.
+func hasRecoveryQuorum(view *clustermap.View, witnesses []*protocol.Node, answers map[uint32]witnessAnswer) bool {
+	if view.Group(protocol.ControlGroupID).GetRecovery().GetEpoch() != view.Epoch() {
+		return false
+	}
+	metadataServers := slices.DeleteFunc(slices.Clone(witnesses), func(node *protocol.Node) bool {
+		return node.Role != protocol.Role_ROLE_METADATA
+	})
+	hasStorageAnswer := countAnswers(witnesses, answers) > countAnswers(metadataServers, answers)
+	return hasStorageAnswer && hasMajority(metadataServers, answers)
+}
+
+func countAnswers(witnesses []*protocol.Node, answers map[uint32]witnessAnswer) (answerCount int) {
 	for _, node := range witnesses {
 		if _, hasAnswered := answers[node.Id]; hasAnswered {
 			answerCount++
 		}
 	}
-	return 2*answerCount > len(witnesses)+1
+	return answerCount
 }

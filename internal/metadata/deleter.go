@@ -65,7 +65,9 @@ func (s *Server) acknowledgeDeletes(state *shardState) {
 func (s *Server) startDeletes(view *clustermap.View, phase, phaseCount int) {
 	var candidates []*shardState
 	for _, state := range s.shards {
-		if state.isLeader() && len(state.machine.Load().GetStats().DeleteQueues) > 0 {
+		// A lost entry may have committed an upload that the recovered shard has since aborted.
+		isHeld := view.Group(state.id).HasUnconfirmedRecovery()
+		if state.isLeader() && !isHeld && len(state.machine.Load().GetStats().DeleteQueues) > 0 {
 			candidates = append(candidates, state)
 		}
 	}

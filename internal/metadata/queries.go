@@ -91,8 +91,12 @@ func (s *Server) handleGetVerdicts(ctx context.Context, _ *rpc.Call, request *pr
 		if err := read.checkResult(err); err != nil {
 			return nil, err
 		}
-		for position, index := range indexes {
-			response.Verdicts[index] = byte(verdicts[position])
+		isHeld := s.options.Router.View().Group(read.shard.id).HasUnconfirmedRecovery()
+		for position, verdict := range verdicts {
+			if isHeld && verdict != protocol.Verdict_VERDICT_KEEP {
+				verdict = protocol.Verdict_VERDICT_HELD
+			}
+			response.Verdicts[indexes[position]] = byte(verdict)
 		}
 	}
 	return response, nil

@@ -12,8 +12,10 @@ import (
 
 const (
 	// salvageIndexGap exceeds the number of entries that a group can have lost, so no index is used twice.
-	salvageIndexGap   = 1 << 40
-	salvageBatchBytes = 4 << 20
+	salvageIndexGap = 1 << 40
+	// maxEntriesPerSecond exceeds the rate of any log. Its product with Unix time stays below 2^53 until 2242.
+	maxEntriesPerSecond = 1 << 20
+	salvageBatchBytes   = 4 << 20
 )
 
 // OfflineStore is a store that is opened only to copy its replicas. It runs no Raft and appends nothing to its log.
@@ -70,7 +72,7 @@ func FindNewestStore(stores []*OfflineStore, groupID uint32) (newest *OfflineSto
 
 // ImportGroup creates replicaID, the only voter of a group, from the replica in source. The host must not be started.
 // It applies the whole log, because the lost replicas may have committed entries that source holds as uncommitted.
-func (h *Host) ImportGroup(source *OfflineStore, groupID uint32, replicaID uint64) error {
+func (h *Host) ImportGroup(source *OfflineStore, groupID uint32, replicaID, unixSeconds uint64) error {
 	original := source.host.getGroup(groupID)
 	if err := copyKeys(source.host.db, h.db, KeyPrefix(groupID), getGroupSpan(groupID).End); err != nil {
 		return err
@@ -80,7 +82,7 @@ func (h *Host) ImportGroup(source *OfflineStore, groupID uint32, replicaID uint6
 	}
 	voters := []uint64{replicaID}
 	state := appliedState{
-		index: original.log.GetLastIndex() + salvageIndexGap, term: 1,
+		index: computeImportIndex(original.log.GetLastIndex(), unixSeconds), term: 1,
 		configuration: newConfiguration(&raftpb.ConfState{Voters: voters}, 0, 0),
 	}
 	if err := h.db.Set(original.appliedStateKey, state.appendTo(nil), pebble.NoSync); err != nil {
@@ -90,6 +92,16 @@ func (h *Host) ImportGroup(source *OfflineStore, groupID uint32, replicaID uint6
 		return err
 	}
 	return h.BootstrapGroup(groupID, replicaID, voters)
+}
+
+// computeImportIndex returns an index above those of every lost continuation of a log. Two imports of one copy
+// differ only in their time, so the index follows the clock, unless lastIndex shows that the clock is behind.
+func computeImportIndex(lastIndex, unixSeconds uint64) uint64 {
+	clockIndex := unixSeconds * maxEntriesPerSecond
+	if clockIndex > max(lastIndex, salvageIndexGap) {
+		return clockIndex
+	}
+	return lastIndex + salvageIndexGap
 }
 
 func copyKeys(source, target *pebble.DB, start, end []byte) error {

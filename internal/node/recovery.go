@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/membership"
@@ -15,6 +16,9 @@ func RecoverMetadata(ctx context.Context, nodeConfig config.Node, otherDirectori
 	if nodeConfig.Role != config.RoleMetadata {
 		return fmt.Errorf("node %s has role %s, expected %s", nodeConfig.Name, nodeConfig.Role, config.RoleMetadata)
 	}
+	if environment.WallClock == nil {
+		environment.WallClock = time.Now
+	}
 	n := &Node{config: nodeConfig, environment: environment, cancel: func(error) {}}
 	defer func() { err = errors.Join(err, n.Close()) }()
 	directories := append([]string{nodeConfig.DataDirectory}, otherDirectories...)
@@ -25,6 +29,6 @@ func RecoverMetadata(ctx context.Context, nodeConfig config.Node, otherDirectori
 	}
 	return membership.Recover(ctx, membership.RecoveryOptions{
 		Node: nodeConfig.ToProto(), Directory: nodeConfig.DataDirectory, SourceDirectories: directories,
-		FS: environment.FS, ClusterID: nodeConfig.ClusterID, Logger: environment.Logger,
+		FS: environment.FS, ClusterID: nodeConfig.ClusterID, Logger: environment.Logger, Time: environment.WallClock(),
 	})
 }

@@ -698,8 +698,10 @@ type Group struct {
 	Id                    uint32                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	Replicas              []*Replica             `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	PreferredLeaderNodeId uint32                 `protobuf:"varint,4,opt,name=preferred_leader_node_id,json=preferredLeaderNodeId,proto3" json:"preferred_leader_node_id,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Unset if the group has never been recovered.
+	Recovery      *Recovery `protobuf:"bytes,5,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -760,6 +762,77 @@ func (x *Group) GetPreferredLeaderNodeId() uint32 {
 	return 0
 }
 
+func (x *Group) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+// Recovery describes the latest time that a group was rebuilt from a copy, which may have lacked committed entries.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch of the first map after it.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// At most the copy's ID horizon. No lost entry accepted an attempt that was issued earlier.
+	HorizonUnixMs int64 `protobuf:"varint,2,opt,name=horizon_unix_ms,json=horizonUnixMs,proto3" json:"horizon_unix_ms,omitempty"`
+	// Until an operator sets this, the shard deletes no fragment and searches for moved ones.
+	IsConfirmed   bool `protobuf:"varint,3,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_cluster_map_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_map_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_cluster_map_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Recovery) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Recovery) GetHorizonUnixMs() int64 {
+	if x != nil {
+		return x.HorizonUnixMs
+	}
+	return 0
+}
+
+func (x *Recovery) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
 type Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Raft ID: the node ID in the upper 32 bits. Never reused within a group: the lower
@@ -775,7 +848,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_cluster_map_proto_msgTypes[5]
+	mi := &file_cluster_map_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +860,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[5]
+	mi := &file_cluster_map_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +873,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{5}
+	return file_cluster_map_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -852,7 +925,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_cluster_map_proto_msgTypes[6]
+	mi := &file_cluster_map_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +937,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[6]
+	mi := &file_cluster_map_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +950,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{6}
+	return file_cluster_map_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Bucket) GetEpoch() uint64 {
@@ -987,7 +1060,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_cluster_map_proto_msgTypes[7]
+	mi := &file_cluster_map_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1072,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[7]
+	mi := &file_cluster_map_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1085,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{7}
+	return file_cluster_map_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AccessKey) GetEpoch() uint64 {
@@ -1083,7 +1156,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_cluster_map_proto_msgTypes[8]
+	mi := &file_cluster_map_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1168,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[8]
+	mi := &file_cluster_map_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1181,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{8}
+	return file_cluster_map_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Grant) GetBucket() string {
@@ -1144,7 +1217,7 @@ type WatchMapRequest struct {
 
 func (x *WatchMapRequest) Reset() {
 	*x = WatchMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[9]
+	mi := &file_cluster_map_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1229,7 @@ func (x *WatchMapRequest) String() string {
 func (*WatchMapRequest) ProtoMessage() {}
 
 func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[9]
+	mi := &file_cluster_map_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1242,7 @@ func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMapRequest.ProtoReflect.Descriptor instead.
 func (*WatchMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{9}
+	return file_cluster_map_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchMapRequest) GetKnownEpoch() uint64 {
@@ -1195,7 +1268,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[10]
+	mi := &file_cluster_map_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1280,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[10]
+	mi := &file_cluster_map_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1293,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{10}
+	return file_cluster_map_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetMapRequest) GetKnownEpoch() uint64 {
@@ -1298,12 +1371,17 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\fstored_bytes\x18\n" +
 	" \x01(\x04R\vstoredBytes\x12\x1d\n" +
 	"\n" +
-	"open_count\x18\v \x01(\x04R\topenCount\"\x94\x01\n" +
+	"open_count\x18\v \x01(\x04R\topenCount\"\xc3\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12,\n" +
 	"\breplicas\x18\x03 \x03(\v2\x10.cpstore.ReplicaR\breplicas\x127\n" +
-	"\x18preferred_leader_node_id\x18\x04 \x01(\rR\x15preferredLeaderNodeId\"S\n" +
+	"\x18preferred_leader_node_id\x18\x04 \x01(\rR\x15preferredLeaderNodeId\x12-\n" +
+	"\brecovery\x18\x05 \x01(\v2\x11.cpstore.RecoveryR\brecovery\"k\n" +
+	"\bRecovery\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12&\n" +
+	"\x0fhorizon_unix_ms\x18\x02 \x01(\x03R\rhorizonUnixMs\x12!\n" +
+	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\"S\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
@@ -1373,7 +1451,7 @@ func file_cluster_map_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_map_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cluster_map_proto_goTypes = []any{
 	(Role)(0),               // 0: cpstore.Role
 	(State)(0),              // 1: cpstore.State
@@ -1382,30 +1460,32 @@ var file_cluster_map_proto_goTypes = []any{
 	(*Node)(nil),            // 4: cpstore.Node
 	(*Disk)(nil),            // 5: cpstore.Disk
 	(*Group)(nil),           // 6: cpstore.Group
-	(*Replica)(nil),         // 7: cpstore.Replica
-	(*Bucket)(nil),          // 8: cpstore.Bucket
-	(*AccessKey)(nil),       // 9: cpstore.AccessKey
-	(*Grant)(nil),           // 10: cpstore.Grant
-	(*WatchMapRequest)(nil), // 11: cpstore.WatchMapRequest
-	(*GetMapRequest)(nil),   // 12: cpstore.GetMapRequest
+	(*Recovery)(nil),        // 7: cpstore.Recovery
+	(*Replica)(nil),         // 8: cpstore.Replica
+	(*Bucket)(nil),          // 9: cpstore.Bucket
+	(*AccessKey)(nil),       // 10: cpstore.AccessKey
+	(*Grant)(nil),           // 11: cpstore.Grant
+	(*WatchMapRequest)(nil), // 12: cpstore.WatchMapRequest
+	(*GetMapRequest)(nil),   // 13: cpstore.GetMapRequest
 }
 var file_cluster_map_proto_depIdxs = []int32{
 	3,  // 0: cpstore.ClusterMap.settings:type_name -> cpstore.Settings
 	4,  // 1: cpstore.ClusterMap.nodes:type_name -> cpstore.Node
 	5,  // 2: cpstore.ClusterMap.disks:type_name -> cpstore.Disk
 	6,  // 3: cpstore.ClusterMap.groups:type_name -> cpstore.Group
-	8,  // 4: cpstore.ClusterMap.buckets:type_name -> cpstore.Bucket
-	9,  // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
+	9,  // 4: cpstore.ClusterMap.buckets:type_name -> cpstore.Bucket
+	10, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
 	0,  // 6: cpstore.Node.role:type_name -> cpstore.Role
 	1,  // 7: cpstore.Node.state:type_name -> cpstore.State
 	1,  // 8: cpstore.Disk.state:type_name -> cpstore.State
-	7,  // 9: cpstore.Group.replicas:type_name -> cpstore.Replica
-	10, // 10: cpstore.AccessKey.grants:type_name -> cpstore.Grant
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 9: cpstore.Group.replicas:type_name -> cpstore.Replica
+	7,  // 10: cpstore.Group.recovery:type_name -> cpstore.Recovery
+	11, // 11: cpstore.AccessKey.grants:type_name -> cpstore.Grant
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_cluster_map_proto_init() }
@@ -1419,7 +1499,7 @@ func file_cluster_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_map_proto_rawDesc), len(file_cluster_map_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1013,6 +1013,51 @@ func (x *DrainDiskRequest) GetDiskId() uint32 {
 	return 0
 }
 
+// ConfirmRecoveryRequest confirms the recoveries up to known_epoch, so a delayed duplicate confirms no later one.
+type ConfirmRecoveryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KnownEpoch    uint64                 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmRecoveryRequest) Reset() {
+	*x = ConfirmRecoveryRequest{}
+	mi := &file_control_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmRecoveryRequest) ProtoMessage() {}
+
+func (x *ConfirmRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ConfirmRecoveryRequest) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
 // UpdateSettingsRequest replaces the settings; it fails if a fixed one differs,
 // or if settings.epoch is not that of the present settings.
 type UpdateSettingsRequest struct {
@@ -1024,7 +1069,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1081,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1094,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -1075,7 +1120,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1132,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1145,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClusterStatus) GetMap() *ClusterMap {
@@ -1158,7 +1203,7 @@ type ActivitySample struct {
 
 func (x *ActivitySample) Reset() {
 	*x = ActivitySample{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1215,7 @@ func (x *ActivitySample) String() string {
 func (*ActivitySample) ProtoMessage() {}
 
 func (x *ActivitySample) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1228,7 @@ func (x *ActivitySample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivitySample.ProtoReflect.Descriptor instead.
 func (*ActivitySample) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ActivitySample) GetUnixMs() int64 {
@@ -1273,7 +1318,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1330,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1343,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeStatus) GetNodeId() uint32 {
@@ -1356,7 +1401,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1413,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1426,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupStatus) GetGroupId() uint32 {
@@ -1423,7 +1468,7 @@ type GetWitnessRequest struct {
 
 func (x *GetWitnessRequest) Reset() {
 	*x = GetWitnessRequest{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1480,7 @@ func (x *GetWitnessRequest) String() string {
 func (*GetWitnessRequest) ProtoMessage() {}
 
 func (x *GetWitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1493,7 @@ func (x *GetWitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWitnessRequest.ProtoReflect.Descriptor instead.
 func (*GetWitnessRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetWitnessRequest) GetStoreId() uint64 {
@@ -1478,7 +1523,7 @@ type GetWitnessResponse struct {
 
 func (x *GetWitnessResponse) Reset() {
 	*x = GetWitnessResponse{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1535,7 @@ func (x *GetWitnessResponse) String() string {
 func (*GetWitnessResponse) ProtoMessage() {}
 
 func (x *GetWitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1548,7 @@ func (x *GetWitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWitnessResponse.ProtoReflect.Descriptor instead.
 func (*GetWitnessResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetWitnessResponse) GetCount() uint64 {
@@ -1609,7 +1654,10 @@ const file_control_proto_rawDesc = "" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"+\n" +
 	"\x10DrainDiskRequest\x12\x17\n" +
-	"\adisk_id\x18\x01 \x01(\rR\x06diskId\"F\n" +
+	"\adisk_id\x18\x01 \x01(\rR\x06diskId\"9\n" +
+	"\x16ConfirmRecoveryRequest\x12\x1f\n" +
+	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
+	"knownEpoch\"F\n" +
 	"\x15UpdateSettingsRequest\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.cpstore.SettingsR\bsettings\"\x83\x02\n" +
 	"\rClusterStatus\x12%\n" +
@@ -1665,56 +1713,57 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_control_proto_goTypes = []any{
-	(*MapChange)(nil),             // 0: cpstore.MapChange
-	(*RegisterNodeRequest)(nil),   // 1: cpstore.RegisterNodeRequest
-	(*RegisterNodeResponse)(nil),  // 2: cpstore.RegisterNodeResponse
-	(*SyncCount)(nil),             // 3: cpstore.SyncCount
-	(*HeartbeatRequest)(nil),      // 4: cpstore.HeartbeatRequest
-	(*HeartbeatResponse)(nil),     // 5: cpstore.HeartbeatResponse
-	(*DiskReport)(nil),            // 6: cpstore.DiskReport
-	(*GroupReport)(nil),           // 7: cpstore.GroupReport
-	(*Activity)(nil),              // 8: cpstore.Activity
-	(*CreateBucketRequest)(nil),   // 9: cpstore.CreateBucketRequest
-	(*DeleteBucketRequest)(nil),   // 10: cpstore.DeleteBucketRequest
-	(*CreateKeyRequest)(nil),      // 11: cpstore.CreateKeyRequest
-	(*RevokeKeyRequest)(nil),      // 12: cpstore.RevokeKeyRequest
-	(*DrainNodeRequest)(nil),      // 13: cpstore.DrainNodeRequest
-	(*DrainDiskRequest)(nil),      // 14: cpstore.DrainDiskRequest
-	(*UpdateSettingsRequest)(nil), // 15: cpstore.UpdateSettingsRequest
-	(*ClusterStatus)(nil),         // 16: cpstore.ClusterStatus
-	(*ActivitySample)(nil),        // 17: cpstore.ActivitySample
-	(*NodeStatus)(nil),            // 18: cpstore.NodeStatus
-	(*GroupStatus)(nil),           // 19: cpstore.GroupStatus
-	(*GetWitnessRequest)(nil),     // 20: cpstore.GetWitnessRequest
-	(*GetWitnessResponse)(nil),    // 21: cpstore.GetWitnessResponse
-	(*Node)(nil),                  // 22: cpstore.Node
-	(*Disk)(nil),                  // 23: cpstore.Disk
-	(*RepairReport)(nil),          // 24: cpstore.RepairReport
-	(*AccessKey)(nil),             // 25: cpstore.AccessKey
-	(*Settings)(nil),              // 26: cpstore.Settings
-	(*ClusterMap)(nil),            // 27: cpstore.ClusterMap
+	(*MapChange)(nil),              // 0: cpstore.MapChange
+	(*RegisterNodeRequest)(nil),    // 1: cpstore.RegisterNodeRequest
+	(*RegisterNodeResponse)(nil),   // 2: cpstore.RegisterNodeResponse
+	(*SyncCount)(nil),              // 3: cpstore.SyncCount
+	(*HeartbeatRequest)(nil),       // 4: cpstore.HeartbeatRequest
+	(*HeartbeatResponse)(nil),      // 5: cpstore.HeartbeatResponse
+	(*DiskReport)(nil),             // 6: cpstore.DiskReport
+	(*GroupReport)(nil),            // 7: cpstore.GroupReport
+	(*Activity)(nil),               // 8: cpstore.Activity
+	(*CreateBucketRequest)(nil),    // 9: cpstore.CreateBucketRequest
+	(*DeleteBucketRequest)(nil),    // 10: cpstore.DeleteBucketRequest
+	(*CreateKeyRequest)(nil),       // 11: cpstore.CreateKeyRequest
+	(*RevokeKeyRequest)(nil),       // 12: cpstore.RevokeKeyRequest
+	(*DrainNodeRequest)(nil),       // 13: cpstore.DrainNodeRequest
+	(*DrainDiskRequest)(nil),       // 14: cpstore.DrainDiskRequest
+	(*ConfirmRecoveryRequest)(nil), // 15: cpstore.ConfirmRecoveryRequest
+	(*UpdateSettingsRequest)(nil),  // 16: cpstore.UpdateSettingsRequest
+	(*ClusterStatus)(nil),          // 17: cpstore.ClusterStatus
+	(*ActivitySample)(nil),         // 18: cpstore.ActivitySample
+	(*NodeStatus)(nil),             // 19: cpstore.NodeStatus
+	(*GroupStatus)(nil),            // 20: cpstore.GroupStatus
+	(*GetWitnessRequest)(nil),      // 21: cpstore.GetWitnessRequest
+	(*GetWitnessResponse)(nil),     // 22: cpstore.GetWitnessResponse
+	(*Node)(nil),                   // 23: cpstore.Node
+	(*Disk)(nil),                   // 24: cpstore.Disk
+	(*RepairReport)(nil),           // 25: cpstore.RepairReport
+	(*AccessKey)(nil),              // 26: cpstore.AccessKey
+	(*Settings)(nil),               // 27: cpstore.Settings
+	(*ClusterMap)(nil),             // 28: cpstore.ClusterMap
 }
 var file_control_proto_depIdxs = []int32{
-	22, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
-	23, // 1: cpstore.RegisterNodeRequest.disks:type_name -> cpstore.Disk
+	23, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
+	24, // 1: cpstore.RegisterNodeRequest.disks:type_name -> cpstore.Disk
 	6,  // 2: cpstore.HeartbeatRequest.disks:type_name -> cpstore.DiskReport
 	7,  // 3: cpstore.HeartbeatRequest.groups:type_name -> cpstore.GroupReport
 	3,  // 4: cpstore.HeartbeatRequest.sync_count:type_name -> cpstore.SyncCount
 	8,  // 5: cpstore.HeartbeatRequest.activity:type_name -> cpstore.Activity
 	3,  // 6: cpstore.HeartbeatResponse.sync_counts:type_name -> cpstore.SyncCount
-	24, // 7: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
-	25, // 8: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
-	26, // 9: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
-	27, // 10: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
-	18, // 11: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
-	19, // 12: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
-	17, // 13: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
+	25, // 7: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
+	26, // 8: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
+	27, // 9: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
+	28, // 10: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
+	19, // 11: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
+	20, // 12: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
+	18, // 13: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
 	6,  // 14: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
 	8,  // 15: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
 	7,  // 16: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
-	27, // 17: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
+	28, // 17: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
@@ -1735,7 +1784,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -80,6 +80,13 @@ func NewFragmentID(attemptID AttemptID, fragmentIndex int) FragmentID {
 	return id
 }
 
+// ComputeFirstFragmentID returns the lowest fragment ID with the issue time unixMs.
+func ComputeFirstFragmentID(unixMs int64) FragmentID {
+	var id FragmentID
+	binary.BigEndian.PutUint64(id[:], uint64(unixMs)<<16)
+	return id
+}
+
 // ParseFragmentID checks the length of an encoded fragment ID.
 func ParseFragmentID(encoded []byte) (FragmentID, error) {
 	if len(encoded) != FragmentIDSize {

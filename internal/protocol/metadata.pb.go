@@ -27,6 +27,8 @@ const (
 	Verdict_VERDICT_PENDING Verdict = 0
 	Verdict_VERDICT_KEEP    Verdict = 1
 	Verdict_VERDICT_DEAD    Verdict = 2
+	// Not referenced, but the shard's recovery is unconfirmed: neither delete nor abort, and ask again later.
+	Verdict_VERDICT_HELD Verdict = 3
 )
 
 // Enum value maps for Verdict.
@@ -35,11 +37,13 @@ var (
 		0: "VERDICT_PENDING",
 		1: "VERDICT_KEEP",
 		2: "VERDICT_DEAD",
+		3: "VERDICT_HELD",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_PENDING": 0,
 		"VERDICT_KEEP":    1,
 		"VERDICT_DEAD":    2,
+		"VERDICT_HELD":    3,
 	}
 )
 
@@ -1106,11 +1110,12 @@ const file_metadata_proto_rawDesc = "" +
 	"\tredirects\x18\x02 \x03(\v2\x11.cpstore.RedirectR\tredirects\"T\n" +
 	"\x16ReportFragmentsRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12!\n" +
-	"\ffragment_ids\x18\x02 \x01(\fR\vfragmentIds*B\n" +
+	"\ffragment_ids\x18\x02 \x01(\fR\vfragmentIds*T\n" +
 	"\aVerdict\x12\x13\n" +
 	"\x0fVERDICT_PENDING\x10\x00\x12\x10\n" +
 	"\fVERDICT_KEEP\x10\x01\x12\x10\n" +
-	"\fVERDICT_DEAD\x10\x02B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\fVERDICT_DEAD\x10\x02\x12\x10\n" +
+	"\fVERDICT_HELD\x10\x03B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_metadata_proto_rawDescOnce sync.Once

@@ -176,8 +176,10 @@ type RepairReport struct {
 	IsCountIncomplete bool `protobuf:"varint,6,opt,name=is_count_incomplete,json=isCountIncomplete,proto3" json:"is_count_incomplete,omitempty"`
 	// View.HashUnreachableDisks of the map that the stripes were counted with. 0 from a server of revision 0.
 	UnreachableDisksHash uint64 `protobuf:"fixed64,7,opt,name=unreachable_disks_hash,json=unreachableDisksHash,proto3" json:"unreachable_disks_hash,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// After a recovery: stripes lack fragments, and the reachable disks have not all been searched for them.
+	IsSearching   bool `protobuf:"varint,8,opt,name=is_searching,json=isSearching,proto3" json:"is_searching,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RepairReport) Reset() {
@@ -259,6 +261,13 @@ func (x *RepairReport) GetUnreachableDisksHash() uint64 {
 	return 0
 }
 
+func (x *RepairReport) GetIsSearching() bool {
+	if x != nil {
+		return x.IsSearching
+	}
+	return false
+}
+
 var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
@@ -274,7 +283,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x15degraded_stripe_count\x18\x02 \x01(\x04R\x13degradedStripeCount\x126\n" +
 	"\x17unreadable_object_count\x18\x03 \x01(\x04R\x15unreadableObjectCount\x12-\n" +
 	"\x12unreadable_objects\x18\x04 \x03(\tR\x11unreadableObjects\x12\x16\n" +
-	"\x06cursor\x18\x05 \x01(\fR\x06cursor\"\xe9\x02\n" +
+	"\x06cursor\x18\x05 \x01(\fR\x06cursor\"\x8c\x03\n" +
 	"\fRepairReport\x122\n" +
 	"\x15degraded_stripe_count\x18\x01 \x01(\x04R\x13degradedStripeCount\x126\n" +
 	"\x17unreadable_stripe_count\x18\x02 \x01(\x04R\x15unreadableStripeCount\x126\n" +
@@ -282,7 +291,8 @@ const file_repair_proto_rawDesc = "" +
 	"\x0erepaired_bytes\x18\x04 \x01(\x04R\rrepairedBytes\x12(\n" +
 	"\x10drained_disk_ids\x18\x05 \x03(\rR\x0edrainedDiskIds\x12.\n" +
 	"\x13is_count_incomplete\x18\x06 \x01(\bR\x11isCountIncomplete\x124\n" +
-	"\x16unreachable_disks_hash\x18\a \x01(\x06R\x14unreachableDisksHashB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\x16unreachable_disks_hash\x18\a \x01(\x06R\x14unreachableDisksHash\x12!\n" +
+	"\fis_searching\x18\b \x01(\bR\visSearchingB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_repair_proto_rawDescOnce sync.Once

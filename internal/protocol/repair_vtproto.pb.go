@@ -83,6 +83,7 @@ func (m *RepairReport) CloneVT() *RepairReport {
 	r.RepairedBytes = m.RepairedBytes
 	r.IsCountIncomplete = m.IsCountIncomplete
 	r.UnreachableDisksHash = m.UnreachableDisksHash
+	r.IsSearching = m.IsSearching
 	if rhs := m.DrainedDiskIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -192,6 +193,9 @@ func (this *RepairReport) EqualVT(that *RepairReport) bool {
 		return false
 	}
 	if this.UnreachableDisksHash != that.UnreachableDisksHash {
+		return false
+	}
+	if this.IsSearching != that.IsSearching {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -353,6 +357,16 @@ func (m *RepairReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSearching {
+		i--
+		if m.IsSearching {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.UnreachableDisksHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnreachableDisksHash))
@@ -491,6 +505,9 @@ func (m *RepairReport) SizeVT() (n int) {
 	}
 	if m.UnreachableDisksHash != 0 {
 		n += 9
+	}
+	if m.IsSearching {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1005,6 +1022,26 @@ func (m *RepairReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnreachableDisksHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSearching", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSearching = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

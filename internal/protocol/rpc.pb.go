@@ -34,6 +34,7 @@ const (
 	Method_CHECK_FRAGMENTS   Method = 4
 	Method_REBUILD_FRAGMENTS Method = 5
 	Method_COUNT_ORPHANS     Method = 6
+	Method_LIST_FRAGMENTS    Method = 7
 	// Shard leaders.
 	Method_PROPOSE          Method = 20 // Returns CommandResult.
 	Method_LOOKUP           Method = 21
@@ -54,17 +55,18 @@ const (
 	Method_GET_WITNESS   Method = 50
 	Method_GET_HEARTBEAT Method = 51 // Takes Empty; returns HeartbeatRequest.
 	// The control group's leader.
-	Method_GET_MAP         Method = 60 // Linearizable; returns ClusterMap.
-	Method_REGISTER_NODE   Method = 61
-	Method_HEARTBEAT       Method = 62
-	Method_CREATE_BUCKET   Method = 63 // Returns MapChange, as do the next six.
-	Method_DELETE_BUCKET   Method = 64
-	Method_CREATE_KEY      Method = 65
-	Method_REVOKE_KEY      Method = 66
-	Method_DRAIN_NODE      Method = 67
-	Method_DRAIN_DISK      Method = 68
-	Method_UPDATE_SETTINGS Method = 69
-	Method_GET_STATUS      Method = 70 // Takes Empty; returns ClusterStatus.
+	Method_GET_MAP          Method = 60 // Linearizable; returns ClusterMap.
+	Method_REGISTER_NODE    Method = 61
+	Method_HEARTBEAT        Method = 62
+	Method_CREATE_BUCKET    Method = 63 // Returns MapChange, as do the next six.
+	Method_DELETE_BUCKET    Method = 64
+	Method_CREATE_KEY       Method = 65
+	Method_REVOKE_KEY       Method = 66
+	Method_DRAIN_NODE       Method = 67
+	Method_DRAIN_DISK       Method = 68
+	Method_UPDATE_SETTINGS  Method = 69
+	Method_GET_STATUS       Method = 70 // Takes Empty; returns ClusterStatus.
+	Method_CONFIRM_RECOVERY Method = 75 // Returns MapChange.
 )
 
 // Enum value maps for Method.
@@ -77,6 +79,7 @@ var (
 		4:  "CHECK_FRAGMENTS",
 		5:  "REBUILD_FRAGMENTS",
 		6:  "COUNT_ORPHANS",
+		7:  "LIST_FRAGMENTS",
 		20: "PROPOSE",
 		21: "LOOKUP",
 		22: "LIST_OBJECTS",
@@ -104,6 +107,7 @@ var (
 		68: "DRAIN_DISK",
 		69: "UPDATE_SETTINGS",
 		70: "GET_STATUS",
+		75: "CONFIRM_RECOVERY",
 	}
 	Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED": 0,
@@ -113,6 +117,7 @@ var (
 		"CHECK_FRAGMENTS":    4,
 		"REBUILD_FRAGMENTS":  5,
 		"COUNT_ORPHANS":      6,
+		"LIST_FRAGMENTS":     7,
 		"PROPOSE":            20,
 		"LOOKUP":             21,
 		"LIST_OBJECTS":       22,
@@ -140,6 +145,7 @@ var (
 		"DRAIN_DISK":         68,
 		"UPDATE_SETTINGS":    69,
 		"GET_STATUS":         70,
+		"CONFIRM_RECOVERY":   75,
 	}
 )
 
@@ -485,7 +491,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05proof\x18\x04 \x01(\fR\x05proof\x12$\n" +
-	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error*\xef\x04\n" +
+	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error*\x99\x05\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -493,7 +499,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\x10DELETE_FRAGMENTS\x10\x03\x12\x13\n" +
 	"\x0fCHECK_FRAGMENTS\x10\x04\x12\x15\n" +
 	"\x11REBUILD_FRAGMENTS\x10\x05\x12\x11\n" +
-	"\rCOUNT_ORPHANS\x10\x06\x12\v\n" +
+	"\rCOUNT_ORPHANS\x10\x06\x12\x12\n" +
+	"\x0eLIST_FRAGMENTS\x10\a\x12\v\n" +
 	"\aPROPOSE\x10\x14\x12\n" +
 	"\n" +
 	"\x06LOOKUP\x10\x15\x12\x10\n" +
@@ -527,7 +534,8 @@ const file_rpc_proto_rawDesc = "" +
 	"DRAIN_DISK\x10D\x12\x13\n" +
 	"\x0fUPDATE_SETTINGS\x10E\x12\x0e\n" +
 	"\n" +
-	"GET_STATUS\x10F*\xef\x03\n" +
+	"GET_STATUS\x10F\x12\x14\n" +
+	"\x10CONFIRM_RECOVERY\x10K*\xef\x03\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -552,6 +552,130 @@ func (x *CountOrphansResponse) GetCursor() []byte {
 	return nil
 }
 
+// ListFragmentsRequest asks for one page of a shard's fragments on a disk, in the order of their IDs.
+type ListFragmentsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	DiskId  uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	ShardId uint32                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	// The lowest fragment ID to return, or empty.
+	Cursor        []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFragmentsRequest) Reset() {
+	*x = ListFragmentsRequest{}
+	mi := &file_storage_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFragmentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFragmentsRequest) ProtoMessage() {}
+
+func (x *ListFragmentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFragmentsRequest.ProtoReflect.Descriptor instead.
+func (*ListFragmentsRequest) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListFragmentsRequest) GetDiskId() uint32 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *ListFragmentsRequest) GetShardId() uint32 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *ListFragmentsRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+// ListFragmentsResponse omits the fragments that are known to be corrupt. It may be empty before the last page.
+type ListFragmentsResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	FragmentIds []byte                 `protobuf:"bytes,1,opt,name=fragment_ids,json=fragmentIds,proto3" json:"fragment_ids,omitempty"`
+	Checksums   []uint64               `protobuf:"fixed64,2,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	// Empty after the last page.
+	Cursor        []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFragmentsResponse) Reset() {
+	*x = ListFragmentsResponse{}
+	mi := &file_storage_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFragmentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFragmentsResponse) ProtoMessage() {}
+
+func (x *ListFragmentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFragmentsResponse.ProtoReflect.Descriptor instead.
+func (*ListFragmentsResponse) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListFragmentsResponse) GetFragmentIds() []byte {
+	if x != nil {
+		return x.FragmentIds
+	}
+	return nil
+}
+
+func (x *ListFragmentsResponse) GetChecksums() []uint64 {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
+func (x *ListFragmentsResponse) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
 var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
@@ -595,6 +719,14 @@ const file_storage_proto_rawDesc = "" +
 	"\x14CountOrphansResponse\x12%\n" +
 	"\x0efragment_count\x18\x01 \x01(\x04R\rfragmentCount\x122\n" +
 	"\x15orphan_fragment_count\x18\x02 \x01(\x04R\x13orphanFragmentCount\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"b\n" +
+	"\x14ListFragmentsRequest\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x19\n" +
+	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"p\n" +
+	"\x15ListFragmentsResponse\x12!\n" +
+	"\ffragment_ids\x18\x01 \x01(\fR\vfragmentIds\x12\x1c\n" +
+	"\tchecksums\x18\x02 \x03(\x06R\tchecksums\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursorB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
@@ -609,7 +741,7 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_storage_proto_goTypes = []any{
 	(*WriteFragmentRequest)(nil),    // 0: cpstore.WriteFragmentRequest
 	(*ReadFragmentRequest)(nil),     // 1: cpstore.ReadFragmentRequest
@@ -620,15 +752,17 @@ var file_storage_proto_goTypes = []any{
 	(*RebuildFragmentsRequest)(nil), // 6: cpstore.RebuildFragmentsRequest
 	(*CountOrphansRequest)(nil),     // 7: cpstore.CountOrphansRequest
 	(*CountOrphansResponse)(nil),    // 8: cpstore.CountOrphansResponse
-	(*Stripe)(nil),                  // 9: cpstore.Stripe
+	(*ListFragmentsRequest)(nil),    // 9: cpstore.ListFragmentsRequest
+	(*ListFragmentsResponse)(nil),   // 10: cpstore.ListFragmentsResponse
+	(*Stripe)(nil),                  // 11: cpstore.Stripe
 }
 var file_storage_proto_depIdxs = []int32{
-	9, // 0: cpstore.RebuildFragmentsRequest.stripe:type_name -> cpstore.Stripe
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	11, // 0: cpstore.RebuildFragmentsRequest.stripe:type_name -> cpstore.Stripe
+	1,  // [1:1] is the sub-list for method output_type
+	1,  // [1:1] is the sub-list for method input_type
+	1,  // [1:1] is the sub-list for extension type_name
+	1,  // [1:1] is the sub-list for extension extendee
+	0,  // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -643,7 +777,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -65,8 +65,11 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	isReferenced := func(diskID uint32) bool { return summary.referencedDisks[diskID] }
-	drainedDiskIDs := slices.DeleteFunc(slices.Clone(drainingDiskIDs), isReferenced)
+	// A disk that no stripe references may hold moved fragments that are yet to be adopted.
+	isAdopting := l.hasUnconfirmedRecovery() && (summary.degradedCount > 0 || summary.hasUnansweredDisk)
+	drainedDiskIDs := slices.DeleteFunc(slices.Clone(drainingDiskIDs), func(diskID uint32) bool {
+		return isAdopting || summary.referencedDisks[diskID]
+	})
 	l.updateReport(func(report *protocol.RepairReport) {
 		report.DegradedStripeCount = summary.degradedCount
 		report.UnreadableStripeCount = summary.unreadableCount
@@ -74,7 +77,7 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 		report.IsCountIncomplete = l.isCountStale || summary.hasUnansweredDisk
 		report.UnreachableDisksHash = topology.view.HashUnreachableDisks()
 	})
-	l.scheduleRound(summary)
+	l.scheduleRound(summary, topology.view.Epoch())
 
 	// A lost disk is not fenced, so even after a clean count a late commit may name it.
 	delay := topology.view.Settings().RepairDelay()
@@ -102,7 +105,8 @@ func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDi
 	if fence.SizeVT() == 0 {
 		return drainingDiskIDs, nil
 	}
-	return drainingDiskIDs, l.proposeCommand(ctx, &protocol.Command{Operation: &protocol.Command_FenceDisks{FenceDisks: fence}})
+	command := &protocol.Command{Operation: &protocol.Command_FenceDisks{FenceDisks: fence}}
+	return drainingDiskIDs, l.proposeCommand(ctx, command)
 }
 
 // summarizeStripes also clears the suspicion of each disk that has all its fragments.

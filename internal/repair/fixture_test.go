@@ -4,13 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"os"
-	"path"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
@@ -138,38 +135,9 @@ func (f *fixture) getFragmentCounts() map[string]uint64 {
 // flipBit corrupts the stored copy of an object's first bytes.
 func (f *fixture) flipBit(key string) {
 	for _, node := range f.ListNodes(config.RoleStorage) {
-		if f.flipBitUnder(node.GetFileSystem(), simcluster.DataDirectory, f.objects[key][:64]) {
+		if node.FlipBit(f.objects[key][:64]) {
 			return
 		}
 	}
 	require.FailNow(f.t, "no file holds the object's first bytes", key)
-}
-
-func (f *fixture) flipBitUnder(fileSystem vfs.FS, name string, pattern []byte) bool {
-	info, err := fileSystem.Stat(name)
-	if os.IsNotExist(err) {
-		return false
-	}
-	require.NoError(f.t, err)
-	if info.IsDir() {
-		children, err := fileSystem.List(name)
-		require.NoError(f.t, err)
-		for _, child := range children {
-			if f.flipBitUnder(fileSystem, path.Join(name, child), pattern) {
-				return true
-			}
-		}
-		return false
-	}
-	file, err := fileSystem.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
-	require.NoError(f.t, err)
-	defer file.Close()
-	content, err := io.ReadAll(file)
-	require.NoError(f.t, err)
-	offset := bytes.Index(content, pattern)
-	if offset >= 0 {
-		_, err = file.WriteAt([]byte{content[offset] ^ 1}, int64(offset))
-		require.NoError(f.t, err)
-	}
-	return offset >= 0
 }

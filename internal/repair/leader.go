@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -20,6 +21,9 @@ type leader struct {
 	logger *slog.Logger
 	// The signals wake runCounts, runRounds and runPromptAudits.
 	countSignal, roundSignal, auditSignal chan struct{}
+	// A search for moved fragments is due while searchedEpoch, the map epoch that the last complete one
+	// was based on, is below diskChangeEpoch, at which a disk last failed, returned or was added.
+	searchedEpoch, diskChangeEpoch atomic.Uint64
 
 	mutex  sync.Mutex
 	report *protocol.RepairReport
@@ -51,6 +55,12 @@ func startLeader(r replica) *leader {
 	for diskID := range r.topology.Load().health {
 		l.unauditedDisks[diskID] = true
 	}
+	l.diskChangeEpoch.Store(r.topology.Load().view.Epoch())
+	if r.hasUnconfirmedRecovery() {
+		// Any fragment may have moved, so the first count checks them all, which replaces the audit.
+		l.suspectDisks = l.unauditedDisks
+		l.unauditedDisks = diskSet{}
+	}
 	r.workers.Go(l.runCounts)
 	r.workers.Go(l.runRounds)
 	r.workers.Go(l.runPromptAudits)
@@ -71,6 +81,9 @@ func (l *leader) handleChange(change topologyChange) {
 	}
 	if change.hasHealthChanged {
 		l.invalidateCountLocked()
+	}
+	if change.hasHealthChanged || len(change.reopenedDiskIDs) > 0 {
+		l.diskChangeEpoch.Store(l.topology.Load().view.Epoch())
 	}
 	async.Notify(l.auditSignal)
 }

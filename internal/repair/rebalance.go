@@ -86,7 +86,8 @@ func (l *leader) rebalanceUntilDegraded(limiter *rate.Limiter) error {
 	l.cancelRebalance = cancel
 	mayBeDegraded := l.report.DegradedStripeCount > 0 || l.report.IsCountIncomplete
 	l.mutex.Unlock()
-	if mayBeDegraded {
+	// Until a recovery is confirmed, the disks' sizes include fragments that no stripe references.
+	if mayBeDegraded || l.hasUnconfirmedRecovery() {
 		return nil
 	}
 	err := l.rebalanceShard(ctx, limiter)

@@ -20,9 +20,13 @@ const rebuildTimeout = 90 * time.Second
 // targetChoiceCount is the number of random valid targets of which the least busy is used.
 const targetChoiceCount = 4
 
-// priorityMove is the priority of drains and rebalancing, which add no redundancy. A lower value is more urgent:
-// the priority of a stripe with a fragment to rebuild is its number of spare fragments.
-const priorityMove = protocol.MaxStripeFragments
+// A lower priority is more urgent. That of a stripe with a fragment to rebuild is its number of spare fragments.
+const (
+	// priorityAdoption is that of the search for moved fragments, which makes rebuilds unnecessary.
+	priorityAdoption = -1
+	// priorityMove is that of drains and rebalancing, which add no redundancy.
+	priorityMove = protocol.MaxStripeFragments
+)
 
 // movePollInterval is how often a preempted move checks whether the repairs have ended.
 const movePollInterval = 100 * time.Millisecond
@@ -31,6 +35,7 @@ const movePollInterval = 100 * time.Millisecond
 const (
 	purposeRepair    = "repair"
 	purposeRebalance = "rebalance"
+	purposeAdoption  = "adoption"
 )
 
 // stripeHealth combines an inspection with the map.
@@ -164,31 +169,44 @@ type rebuildGroup struct {
 	lastError      atomic.Pointer[error]
 }
 
-// startRebuild waits for a slot until ctx ends. A started rebuild ends only with
-// the term, so that restarting a round discards no work. onSuccess may be nil.
+// startRebuild is startTask for a plan. onSuccess may be nil.
 func (g *rebuildGroup) startRebuild(
 	ctx context.Context, plan *protocol.ReplaceFragments, priority int, onSuccess func(),
 ) error {
 	l := g.leader
-	releaseSlot, err := l.acquireRebuildSlot(ctx, priority)
+	address := l.topology.Load().getAddress(plan.DiskIds[0])
+	l.rebuildLoad.addCount(address, 1)
+	err := g.startTask(ctx, priority, func() error {
+		defer l.rebuildLoad.addCount(address, -1)
+		err := l.moveFragments(plan, plan.Expected, g.purpose)
+		if err == nil && onSuccess != nil {
+			onSuccess()
+		}
+		return err
+	})
+	if err != nil {
+		l.rebuildLoad.addCount(address, -1)
+	}
+	return err
+}
+
+// startTask waits for a slot until ctx ends. A started task ends only with
+// the term, so that restarting a round discards no work.
+func (g *rebuildGroup) startTask(ctx context.Context, priority int, task func() error) error {
+	releaseSlot, err := g.leader.acquireRebuildSlot(ctx, priority)
 	if err != nil {
 		return err
 	}
-	address := l.topology.Load().getAddress(plan.DiskIds[0])
-	l.rebuildLoad.addCount(address, 1)
 	g.running.Go(func() {
 		defer releaseSlot()
-		defer l.rebuildLoad.addCount(address, -1)
-		if err := l.moveFragments(plan, g.purpose); err != nil {
-			l.failedRebuilds.Inc()
+		err := task()
+		if err != nil {
 			g.failedCount.Add(1)
+			g.leader.failedRebuilds.Inc()
 			g.lastError.Store(&err)
 			return
 		}
 		g.succeededCount.Add(1)
-		if onSuccess != nil {
-			onSuccess()
-		}
 	})
 	return nil
 }
@@ -202,9 +220,9 @@ func (g *rebuildGroup) waitForRebuilds() int {
 	return int(g.succeededCount.Load())
 }
 
-// moveFragments has the first target's server stage the new copies, and commits them.
+// moveFragments has the first target's server stage new copies of fragments of source, and commits them.
 // It does nothing if the stripe has changed. Copies that are not committed are collected like any others.
-func (l *leader) moveFragments(plan *protocol.ReplaceFragments, purpose string) error {
+func (l *leader) moveFragments(plan *protocol.ReplaceFragments, source *protocol.Stripe, purpose string) error {
 	stripe := plan.Expected
 	if present, err := l.findStripe(stripe); present == nil || !shard.HasSameLocations(present, stripe) {
 		return err
@@ -218,13 +236,16 @@ func (l *leader) moveFragments(plan *protocol.ReplaceFragments, purpose string) 
 	ctx, cancel := context.WithTimeout(l.ctx, rebuildTimeout)
 	defer cancel()
 	_, err := l.options.Router.Pool().Call(ctx, l.topology.Load().getAddress(plan.DiskIds[0]), rpc.Request{
-		Method:  protocol.Method_REBUILD_FRAGMENTS,
-		Message: &protocol.RebuildFragmentsRequest{Stripe: stripe, AttemptId: plan.AttemptId, FragmentIndexes: plan.FragmentIndexes, DiskIds: plan.DiskIds},
+		Method: protocol.Method_REBUILD_FRAGMENTS,
+		Message: &protocol.RebuildFragmentsRequest{
+			Stripe: source, AttemptId: plan.AttemptId, FragmentIndexes: plan.FragmentIndexes, DiskIds: plan.DiskIds,
+		},
 	})
 	if err != nil {
 		return err
 	}
-	if err := l.proposeCommand(l.ctx, &protocol.Command{Operation: &protocol.Command_ReplaceFragments{ReplaceFragments: plan}}); err != nil {
+	err = l.commitPlan(plan)
+	if err != nil {
 		return err
 	}
 	fragmentCount := len(plan.DiskIds)
@@ -237,4 +258,9 @@ func (l *leader) moveFragments(plan *protocol.ReplaceFragments, purpose string) 
 		})
 	}
 	return nil
+}
+
+func (l *leader) commitPlan(plan *protocol.ReplaceFragments) error {
+	operation := &protocol.Command_ReplaceFragments{ReplaceFragments: plan}
+	return l.proposeCommand(l.ctx, &protocol.Command{Operation: operation})
 }

@@ -16,20 +16,26 @@ type round struct {
 	// priorities is in ascending order. The first is that of the scan in progress. Guarded by leader.mutex.
 	priorities   []int
 	suspectDisks diskSet
+	// epoch is that of the map at the start of the count.
+	epoch uint64
 	// cancel is set when the round starts.
 	cancel context.CancelFunc
 }
 
 // scheduleRound replaces the next round. It preempts the active one if summary has more urgent stripes.
-func (l *leader) scheduleRound(summary *stripeSummary) {
+func (l *leader) scheduleRound(summary *stripeSummary, epoch uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if summary.degradedCount > 0 && l.isSearchDue() {
+		summary.priorities[priorityAdoption] = true
+	}
 	l.nextRound = nil
 	if len(summary.priorities) == 0 {
 		return
 	}
-	l.nextRound = &round{priorities: slices.Sorted(maps.Keys(summary.priorities)), suspectDisks: summary.suspectDisks}
-	if l.activeRound != nil && l.nextRound.priorities[0] < l.activeRound.priorities[0] {
+	priorities := slices.Sorted(maps.Keys(summary.priorities))
+	l.nextRound = &round{priorities: priorities, suspectDisks: summary.suspectDisks, epoch: epoch}
+	if l.activeRound != nil && priorities[0] < l.activeRound.priorities[0] {
 		l.activeRound.cancel()
 	}
 	async.Notify(l.roundSignal)
@@ -59,7 +65,7 @@ func (l *leader) runNextRound() {
 		l.mutex.Lock()
 		active.priorities = priorities[index:]
 		l.mutex.Unlock()
-		count, err := l.repairStripes(ctx, priority, active.suspectDisks)
+		count, err := l.runScan(ctx, active, priority)
 		repairedCount += count
 		if err != nil {
 			l.logFailure(ctx, purposeRepair, err)
@@ -70,6 +76,19 @@ func (l *leader) runNextRound() {
 		l.logger.Info("repaired stripes", "count", repairedCount)
 		async.Notify(l.countSignal)
 	}
+}
+
+// runScan returns the number of stripes that it changed.
+func (l *leader) runScan(ctx context.Context, active *round, priority int) (int, error) {
+	if priority != priorityAdoption {
+		return l.repairStripes(ctx, priority, active.suspectDisks)
+	}
+	// A disk that cannot be searched must not prevent the repairs.
+	stripeCount, err := l.adoptMovedFragments(ctx, active)
+	if err != nil {
+		l.logFailure(ctx, purposeAdoption, err)
+	}
+	return stripeCount, nil
 }
 
 // activateNextRound returns nil if no round is scheduled.

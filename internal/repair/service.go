@@ -52,6 +52,7 @@ type Service struct {
 	reports  chan fragmentReport
 
 	scanSlots          *semaphore.Weighted
+	searchSlots        *semaphore.Weighted
 	rebuildSlots       *semaphore.Weighted
 	rebuildLoad        serverLoad
 	promptAuditLimiter *rate.Limiter
@@ -74,6 +75,7 @@ func Start(options Options) *Service {
 		options:            options,
 		reports:            make(chan fragmentReport, maxQueuedReports),
 		scanSlots:          semaphore.NewWeighted(maxConcurrentScans),
+		searchSlots:        semaphore.NewWeighted(maxConcurrentSearches),
 		rebuildSlots:       semaphore.NewWeighted(rebuildCapacity),
 		promptAuditLimiter: rate.NewLimiter(promptAuditFragmentsPerSecond, maxPageFragments),
 		leaders:            map[uint32]*leader{},
@@ -117,6 +119,7 @@ func (s *Service) GetReport(shardID uint32) *protocol.RepairReport {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.report.IsSearching = l.report.DegradedStripeCount > 0 && l.isSearchDue()
 	return l.report.CloneVT()
 }
 

@@ -114,12 +114,15 @@ func TestStatusNeverClaimsZeroAfterFailure(t *testing.T) {
 		f.killStorageNodes(1, 2, 3)
 		requireNoClaim(3600 * time.Millisecond)
 		for range 50 {
-			require.NotZero(t, testutil.ReadMetric(t, leader.GetRunning().Metrics(), "cpstore_cluster_unreadable_stripes"))
+			gauge := testutil.ReadMetric(t, leader.GetRunning().Metrics(), "cpstore_cluster_unreadable_stripes")
+			require.NotZero(t, gauge)
 			requireNoClaim(100 * time.Millisecond)
 		}
 		leader.Kill()
 		requireNoClaim(10 * time.Second)
-		status := f.waitForStatus(time.Second, func(status *admin.Status) bool { return status.UncountedShardCount == 0 })
+		status := f.waitForStatus(time.Second, func(status *admin.Status) bool {
+			return status.UncountedShardCount == 0
+		})
 		require.Equal(t, f.checkCluster(false).UnreadableObjectCount, status.UnreadableStripeCount)
 	})
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/shard/row"
 )
 
-// relocateFragments returns a copy of stripe with the locations that replace assigns.
-func relocateFragments(stripe *protocol.Stripe, replace *protocol.ReplaceFragments) *protocol.Stripe {
+// RelocateFragments returns a copy of stripe with the locations that replace assigns.
+func RelocateFragments(stripe *protocol.Stripe, replace *protocol.ReplaceFragments) *protocol.Stripe {
 	stripe = stripe.CloneVT()
 	stripe.Replacements = slices.DeleteFunc(stripe.Replacements, func(replacement *protocol.Replacement) bool {
 		return slices.Contains(replace.FragmentIndexes, replacement.FragmentIndex)
@@ -56,7 +56,7 @@ func (t *transaction) applyReplaceFragments(replace *protocol.ReplaceFragments) 
 		attempt.RetiredCopies = append(attempt.RetiredCopies, &row.Copy{FragmentId: fragmentID[:], DiskId: attempt.Stripe.DiskIds[fragmentIndex], RetiredIndex: t.index})
 	}
 	t.queueGarbage(t.index, &row.Garbage{AttemptId: originalID})
-	attempt.Stripe = relocateFragments(attempt.Stripe, replace)
+	attempt.Stripe = RelocateFragments(attempt.Stripe, replace)
 	t.saveAttempt(attempt)
 	t.setAttemptRow(replace.AttemptId, &row.Attempt{OriginalAttemptId: originalID})
 	if attempt.Key != "" {

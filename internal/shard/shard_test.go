@@ -347,7 +347,7 @@ func TestGarbageCollectionDeletesEveryRepairedCopy(t *testing.T) {
 		r := newReplica(t)
 		stripe, _ := r.putObject("key")
 		commands := []*protocol.Command{r.newReplace(stripe, 4), r.newDelete("key")}
-		moved := relocateFragments(stripe, commands[0].GetReplaceFragments())
+		moved := RelocateFragments(stripe, commands[0].GetReplaceFragments())
 		if isRepairedAsGarbage {
 			slices.Reverse(commands)
 		}

@@ -217,7 +217,7 @@ func validateReplacement(replace *protocol.ReplaceFragments) error {
 		}
 		isReplaced[fragmentIndex] = true
 	}
-	return relocateFragments(replace.Expected, replace).Validate()
+	return RelocateFragments(replace.Expected, replace).Validate()
 }
 
 func validateTick(tick *protocol.Tick) error {

@@ -49,7 +49,10 @@ func TestOnlyAdministratorsMayReadThePage(t *testing.T) {
 func TestPageShowsTheClusterState(t *testing.T) {
 	statusCode, body := fetchPage(t, startPage(t, newTestStatus(8, 3, 16), nil), http.MethodGet, "admin", testSecret)
 	require.Equal(t, http.StatusOK, statusCode)
-	for _, expected := range []string{">9 of 11<", ">6,150&#43;<", ">15,000,000<", "6 of 16 shards done", "silent for at least 11m40s", "shard 1: no leader", "results: read write"} {
+	for _, expected := range []string{
+		">9 of 11<", ">6,150&#43;<", ">15,000,000<", "6 of 16 shards done", "silent for at least 11m40s",
+		"shard 1: no leader", "results: read write",
+	} {
 		require.Contains(t, body, expected)
 	}
 	// html/template replaces a value that it cannot escape with ZgotmplZ.

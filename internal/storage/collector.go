@@ -52,6 +52,7 @@ func newCollector(d *disk, store *segment.Store) *collector {
 }
 
 func (c *collector) run(ctx context.Context) {
+	var knownEpoch uint64
 	roundStartTime := time.Now()
 	c.publishBacklog()
 	for roundIndex := 0; ; roundIndex++ {
@@ -65,6 +66,11 @@ func (c *collector) run(ctx context.Context) {
 			return
 		}
 		roundStartTime = time.Now()
+		if view.MayBeRecoveredSince(knownEpoch) {
+			// The recovered shards may have lost the commits of confirmed fragments.
+			c.pass = newFullPass(c.store)
+		}
+		knownEpoch = view.Epoch()
 		c.runRound(ctx, newRound(c.disk, c.store, record.Id, view.Settings()))
 		if roundIndex < startupRoundCount {
 			c.store.StartCheckpoint()

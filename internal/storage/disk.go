@@ -77,8 +77,9 @@ func (d *disk) findRecord(view *clustermap.View) *protocol.Disk {
 	if view == nil || d.storeID == 0 {
 		return nil
 	}
-	if id := d.id.Load(); id != 0 {
-		return view.Disk(id)
+	// A recovered map may have given the cached ID to another disk.
+	if record := view.Disk(d.id.Load()); record.GetStoreId() == d.storeID {
+		return record
 	}
 	for _, record := range view.Disks() {
 		if record.StoreId == d.storeID && view.Node(record.NodeId).GetName() == d.options.Node.Name {

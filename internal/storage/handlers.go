@@ -20,6 +20,7 @@ func (s *Server) registerHandlers() {
 	rpc.Handle(server, protocol.Method_DELETE_FRAGMENTS, rpc.AccessNode, s.deleteFragments)
 	rpc.Handle(server, protocol.Method_CHECK_FRAGMENTS, rpc.AccessNode, s.checkFragments)
 	rpc.Handle(server, protocol.Method_REBUILD_FRAGMENTS, rpc.AccessNode, s.rebuilder.rebuildFragments)
+	rpc.Handle(server, protocol.Method_LIST_FRAGMENTS, rpc.AccessNode, s.listFragments)
 	rpc.Handle(server, protocol.Method_COUNT_ORPHANS, rpc.AccessAdmin, s.countOrphans)
 }
 
@@ -126,8 +127,7 @@ func (s *Server) checkFragments(ctx context.Context, _ *rpc.Call, request *proto
 		if err == nil {
 			checksums[i], err = store.GetChecksum(id)
 		}
-		// Any other failure says nothing about the fragment.
-		if code := protocol.GetCode(err); err != nil && code != protocol.Code_NOT_FOUND && code != protocol.Code_CORRUPT {
+		if err != nil && !isMissingOrCorrupt(err) {
 			return nil, err
 		}
 		err = nil
@@ -136,10 +136,7 @@ func (s *Server) checkFragments(ctx context.Context, _ *rpc.Call, request *proto
 }
 
 func (s *Server) countOrphans(ctx context.Context, _ *rpc.Call, request *protocol.CountOrphansRequest) (rpc.Message, error) {
-	if len(request.Cursor) != 0 && len(request.Cursor) != protocol.FragmentIDSize {
-		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "cursor has %d bytes, expected 0 or %d", len(request.Cursor), protocol.FragmentIDSize)
-	}
-	d, err := s.findDisk(s.options.Router.View(), request.DiskId)
+	d, err := s.parseScan(request.DiskId, request.Cursor)
 	if err != nil {
 		return nil, err
 	}

@@ -141,6 +141,7 @@ func (s *Server) IsReady() bool {
 }
 
 // register announces the node and then starts its heartbeats.
+// It repeats that after each recovery of the metadata, which may have lost the registration.
 func (s *Server) register(ctx context.Context) {
 	for {
 		records := make([]*protocol.Disk, len(s.disks))
@@ -154,13 +155,34 @@ func (s *Server) register(ctx context.Context) {
 		s.isRefused.Store(err != nil)
 		if err == nil {
 			s.startHeartbeats(response)
-			return
+			err = s.waitForRecovery(ctx, response.Epoch)
+		}
+		if err == nil {
+			continue
 		}
 		if ctx.Err() == nil {
 			s.options.Logger.Error("cannot register with the cluster", "error", err)
 		}
 		if async.Sleep(ctx, registrationRetryDelay) != nil {
 			return
+		}
+	}
+}
+
+// waitForRecovery returns nil once the map's epoch jumps as it does in a recovery, or the error of ctx.
+func (s *Server) waitForRecovery(ctx context.Context, knownEpoch uint64) error {
+	mapChanges, unsubscribe := s.options.Router.Subscribe()
+	defer unsubscribe()
+	for {
+		view := s.options.Router.View()
+		if view.MayBeRecoveredSince(knownEpoch) {
+			return nil
+		}
+		knownEpoch = view.Epoch()
+		select {
+		case <-mapChanges:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 }

@@ -1,0 +1,35 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/routing"
+)
+
+// ConfirmRecovery lets the recovered shards delete every fragment that they do not reference, and returns their number.
+// Unless isForced is set, it fails while a stripe may lack a fragment, since one of those could replace it.
+func ConfirmRecovery(ctx context.Context, router *routing.Router, isForced bool) (shardCount uint32, err error) {
+	status, err := GetStatus(ctx, router)
+	if err != nil || status.UnconfirmedRecoveryShardCount == 0 {
+		return 0, err
+	}
+	if !isForced && (status.DegradedStripeCount > 0 || status.UncountedShardCount > 0) {
+		return 0, fmt.Errorf("the recovery is incomplete, with %s degraded and %s unreadable stripes: "+
+			"start every storage server, remove the objects that 'cpstore fsck' names, and run 'cpstore status --wait'",
+			status.FormatStripeCount(status.DegradedStripeCount), status.FormatStripeCount(status.UnreadableStripeCount))
+	}
+	request := &protocol.ConfirmRecoveryRequest{KnownEpoch: status.Epoch}
+	_, err = changeMap(ctx, router, protocol.Method_CONFIRM_RECOVERY, request)
+	return status.UnconfirmedRecoveryShardCount, err
+}
+
+// DescribeRecovery returns a notice about an unconfirmed recovery, or "" if there is none.
+func (s *Status) DescribeRecovery() string {
+	if s.UnconfirmedRecoveryShardCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d recovered shards delete no fragment until 'cpstore confirm-recovery'; "+
+		"%d are searching for moved fragments", s.UnconfirmedRecoveryShardCount, s.SearchingShardCount)
+}

@@ -1,0 +1,173 @@
+package metadata_test
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
+)
+
+func (f *fixture) confirmRecovery(isForced bool) error {
+	_, err := admin.ConfirmRecovery(f.newContext(time.Minute), f.router, isForced)
+	return err
+}
+
+func (f *fixture) addStorageNodes(nodeCount int) (added []*simcluster.Node) {
+	for range nodeCount {
+		added = append(added, f.AddNode(config.RoleStorage))
+	}
+	f.WaitUntilReady()
+	return added
+}
+
+// listStripeNodes returns the server of each fragment of an object's first stripe.
+func (f *fixture) listStripeNodes(key string) []string {
+	location, err := admin.Locate(f.t.Context(), f.router, bucketName, key)
+	require.NoError(f.t, err)
+	return location.Stripes[0].Nodes
+}
+
+// requireReclaimed waits until the disks hold exactly the fragments of f.contents, which must be full stripes.
+func (f *fixture) requireReclaimed() {
+	f.t.Helper()
+	f.WaitUntil(time.Minute, func() error {
+		result := f.runClusterCheck()
+		if result.FragmentCount != uint64(6*len(f.contents)) || result.DegradedStripeCount > 0 {
+			return fmt.Errorf("unexpected result for %d objects: %+v", len(f.contents), result)
+		}
+		return nil
+	})
+	f.requireContents()
+	for key := range f.contents {
+		require.Len(f.t, slices.Compact(slices.Sorted(slices.Values(f.listStripeNodes(key)))), 6)
+	}
+}
+
+// Five fragments of each stripe move to servers that the copy does not list, and some move again.
+func TestRecoveryAdoptsFragmentsOnServersAddedSinceTheCopy(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureShortTimers(options)
+		// The search begins at the copy's ID horizon, which is positive after this period.
+		options.Settings.WriteIDRetention.Duration = 20 * time.Second
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.putFullStripes("key-", 40)
+		time.Sleep(time.Minute)
+		backup := f.copyMetadata()
+		added := f.addStorageNodes(7)
+		f.retireStorageNodes(1, 2, 3, 4, 5)
+		f.retireStorageNodes(7)
+		lateNodes := added[1:4]
+		powerOffNodes(lateNodes)
+
+		f.restoreMetadata(backup)
+		time.Sleep(time.Minute)
+		require.Positive(t, f.refreshView().Group(0).Recovery.HorizonUnixMs)
+		require.NotZero(t, f.runClusterCheck().UnreadableObjectCount)
+		require.ErrorContains(t, f.confirmRecovery(false), "the recovery is incomplete")
+		f.startNodes(lateNodes...)
+		time.Sleep(10 * time.Second)
+		f.requireContents()
+		f.retireStorageNodes(1, 2, 3, 4, 5)
+		require.NoError(t, f.confirmRecovery(false))
+		f.requireReclaimed()
+	})
+}
+
+// A shard accepts no fragment on a draining disk, and must not let the drain end before it has copied them.
+func TestRecoveryCopiesMovedFragmentsFromDrainingDisks(t *testing.T) {
+	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+		f.putFullStripes("key-", 20)
+		holders := f.addStorageNodes(3)
+		backup := f.copyMetadata()
+		f.retireStorageNodes(1, 2, 3)
+		powerOffNodes(holders)
+
+		f.restoreMetadata(backup)
+		f.addStorageNodes(3)
+		for _, holder := range holders {
+			require.NoError(t, admin.DrainNode(t.Context(), f.router, holder.Config.Name))
+		}
+		time.Sleep(30 * time.Second)
+		f.startNodes(holders...)
+		f.retireStorageNodes(1, 2, 3)
+		require.NoError(t, f.confirmRecovery(false))
+		f.requireReclaimed()
+	})
+}
+
+func TestRecoveryAdoptsNoCorruptFragment(t *testing.T) {
+	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+		f.putFullStripes("key-", 1)
+		holder := f.addStorageNodes(1)[0]
+		backup := f.copyMetadata()
+		originalNames := f.listStripeNodes("key-0")
+		require.NoError(t, admin.DrainNode(t.Context(), f.router, originalNames[0]))
+		f.waitForHealthyStatus()
+		f.GetNode(originalNames[0]).Kill()
+		require.True(t, holder.FlipBit(f.contents["key-0"][:64]))
+
+		f.restoreMetadata(backup)
+		time.Sleep(time.Minute)
+		require.Equal(t, originalNames, f.listStripeNodes("key-0"))
+		require.ErrorContains(t, f.confirmRecovery(false), "1 degraded and 0 unreadable")
+		require.NoError(t, f.confirmRecovery(true))
+		f.requireContents()
+	})
+}
+
+func TestRecoveryDeletesNothingUntilItIsConfirmed(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureShortTimers(options)
+		options.Settings.MultipartTimeout.Duration = time.Minute
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		ctx := t.Context()
+		f.putFullStripes("old-", 10)
+		oldContents := maps.Clone(f.contents)
+		f.contents["upload"] = testutil.GenerateBytes(200_000)
+		upload, err := f.store.CreateUpload(ctx, bucketName, "upload", client.UploadOptions{})
+		require.NoError(t, err)
+		content := bytes.NewReader(f.contents["upload"])
+		staged, err := f.store.StagePart(ctx, bucketName, "upload", upload.UploadID, 1, content, client.PartOptions{})
+		require.NoError(t, err)
+		part, err := staged.Finish(ctx, client.CommitOptions{})
+		require.NoError(t, err)
+		oldBackup := f.copyMetadata()
+		parts := []client.PartInfo{part}
+		_, err = f.store.CompleteUpload(ctx, bucketName, "upload", upload.UploadID, parts, client.CompleteOptions{})
+		require.NoError(t, err)
+		f.putFullStripes("new-", 10)
+		newBackup := f.copyMetadata()
+
+		// The old copy knows nothing of the new objects, and its upload expires. A restart begins a full pass.
+		f.restoreMetadata(oldBackup)
+		for _, restarted := range f.ListNodes(config.RoleStorage) {
+			restarted.Kill()
+			f.startNodes(restarted)
+		}
+		time.Sleep(2 * time.Minute)
+		require.EqualValues(t, 4, f.waitForHealthyStatus().UnconfirmedRecoveryShardCount)
+		f.restoreMetadata(newBackup)
+		time.Sleep(time.Minute)
+		f.requireContents()
+
+		// The storage servers have confirmed the new objects' fragments by now, and must ask about them again.
+		f.restoreMetadata(oldBackup)
+		f.contents = oldContents
+		time.Sleep(2 * time.Minute)
+		require.NoError(t, f.confirmRecovery(false))
+		require.Zero(t, f.waitForHealthyStatus().UnconfirmedRecoveryShardCount)
+		f.requireReclaimed()
+	})
+}
