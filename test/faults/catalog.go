@@ -37,6 +37,7 @@ var plansByKind = map[string]func(*fault){
 	"rack-outage":         (*fault).planRackOutage,
 	"rack-loss":           (*fault).planRackLoss,
 	"unmounted-disk":      (*fault).planUnmountedDisk,
+	"contention":          (*fault).planContention,
 	"clock":               (*fault).planClockJump,
 	"empty-disk":          func(f *fault) { f.planDiskSwap(f.pickDiskRole(), false) },
 	"old-disk":            func(f *fault) { f.planDiskSwap(f.pickDiskRole(), true) },

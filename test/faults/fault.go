@@ -2,13 +2,13 @@ package faults
 
 import (
 	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/test/faults/netfault"
+	"github.com/curlew-genomics/cpstore/test/faults/workload"
 )
 
 // fault is one injected failure. Its plan function chooses the targets and fills in the steps.
@@ -34,10 +34,7 @@ func (f *fault) undo() (err error) {
 	return err
 }
 
-// drawLogUniform gives each order of magnitude in [low, high) the same probability.
-func drawLogUniform(random *rand.Rand, low, high time.Duration) time.Duration {
-	return time.Duration(float64(low) * math.Pow(float64(high)/float64(low), random.Float64()))
-}
+var drawLogUniform = workload.DrawLogUniform
 
 func pickElement[Element any](random *rand.Rand, elements ...Element) Element {
 	return elements[random.IntN(len(elements))]

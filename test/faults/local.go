@@ -17,9 +17,6 @@ import (
 	"github.com/curlew-genomics/cpstore/test/history"
 )
 
-// maxIdleBytes is what a storage server without fragments may occupy.
-const maxIdleBytes = 16 << 20
-
 // Options describes a run in which the harness injects the faults.
 type Options struct {
 	// Seed selects the topology, the faults and the calls, but not their interleaving.
@@ -147,17 +144,7 @@ func (n *nemesis) finishRun() {
 		return err
 	})
 	n.workload.RetireObjects()
-	n.logger.Info("wait for reclamation")
-	n.waitForFsck(func(result *admin.CheckResult) bool { return result.ObjectCount == 0 && result.FragmentCount == 0 })
 	waitForOrphans()
-	n.waitUntil(history.Reclamation, timerSlack, func(context.Context) error {
-		n.superviseServers()
-		for _, server := range n.listHosts(config.RoleStorage) {
-			if usedBytes, err := server.machine.measureBytes(); err != nil || usedBytes > maxIdleBytes {
-				return fmt.Errorf("%s has no fragments but occupies %d bytes (error: %w)", server.Name, usedBytes, err)
-			}
-		}
-		return nil
-	})
+	n.checkReclamation()
 	n.requireCoverage(true)
 }

@@ -45,6 +45,10 @@ var topologies = []topology{
 		metadataCount: 3, storageCount: 6, shardCount: 8, replicaCount: 3, dataFragments: 2, parityFragments: 2,
 		mountedDiskCount: 3,
 	},
+	// The shard count of a large fleet, on so few disks that each gets much of a hot key's load.
+	{metadataCount: 3, storageCount: 5, shardCount: 256, replicaCount: 3, dataFragments: 2, parityFragments: 1},
+	// One leader's clock and one log meet the whole workload.
+	{metadataCount: 3, storageCount: 6, shardCount: 1, replicaCount: 3, dataFragments: 2, parityFragments: 2},
 }
 
 // getTopology gives consecutive seeds different shapes.

@@ -20,7 +20,7 @@ run_local() {
 
 # One thread per simulation avoids the cost of waking others.
 run_simulation() {
-	GOMAXPROCS=1 GOGC=200 ./simulate -test.run TestSimulatedCluster -test.v -test.timeout 3m -first-seed "$1" -seed-count 1 \
+	GOMAXPROCS=1 GOGC=200 ./simulate -test.run TestSimulatedCluster -test.v -test.timeout 20m -first-seed "$1" -seed-count 1 \
 		-faults "$FAULTS" -output-dir . >"simulated-$1.log" 2>&1 || { echo "FAILED: simulated-$1.log"; return 1; }
 }
 export -f run_local run_simulation

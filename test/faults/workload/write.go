@@ -26,6 +26,7 @@ type write struct {
 	partSize int64
 	// identityKind is empty if the write ID is sent.
 	identityKind identityKind
+	isContended  bool
 }
 
 func (w *Workload) drawSize(random *rand.Rand) int64 {
@@ -75,6 +76,8 @@ func (r write) newSource() *io.SectionReader { return r.key.getContent(r.WriteID
 
 func (r write) getVariant() string {
 	switch {
+	case r.isContended:
+		return "contended put"
 	case r.identityKind != "":
 		return string(r.Kind) + " with " + string(r.identityKind)
 	case r.Size > s3MinPartBytes && r.partSize == 0:
