@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/async"
@@ -13,13 +14,15 @@ import (
 )
 
 // A leader copies read sessions to the shard's other replicas, so that they outlive its leadership.
-// The messages are one-way, and no request waits for them.
+// No request waits for a copy, and a lost copy is not repeated.
 const (
 	// minSessionRoundInterval bounds the message rate, and under load the changes that a crash loses.
 	minSessionRoundInterval = 20 * time.Millisecond
 	// Changes beyond maxQueuedSessions in one round are not copied.
 	maxQueuedSessions     = 64 << 10
 	maxSessionsPerMessage = 4096
+	// sessionHandOverTimeout bounds the delay that the copies add to a graceful shutdown.
+	sessionHandOverTimeout = time.Second
 )
 
 func (r *readSessions) queueSession(session readsession.Session) {
@@ -42,42 +45,67 @@ func (r *readSessions) queueShard(shardID uint32) {
 	async.Notify(r.hasWork)
 }
 
-// runReplication sends the queued sessions until ctx ends.
-func (r *readSessions) runReplication(ctx context.Context, pool *rpc.Pool, localNodeID uint32) {
+// runReplication sends the queued sessions, in one-way messages, until ctx ends.
+func (r *readSessions) runReplication(ctx context.Context, pool *rpc.Pool, localName string) {
 	for async.Sleep(ctx, minSessionRoundInterval) == nil {
 		select {
 		case <-r.hasWork:
-			r.sendQueuedSessions(pool, localNodeID)
 		case <-ctx.Done():
+			return
 		}
+		r.mutex.Lock()
+		changedSessions := r.changedSessions
+		lostShardIDs := r.lostShardIDs
+		r.changedSessions = nil
+		r.lostShardIDs = nil
+		r.mutex.Unlock()
+		r.sendSessions(changedSessions, lostShardIDs, localName, pool.Send)
 	}
 }
 
-func (r *readSessions) sendQueuedSessions(pool *rpc.Pool, localNodeID uint32) {
-	r.mutex.Lock()
-	changedSessions := r.changedSessions
-	lostShardIDs := r.lostShardIDs
-	r.changedSessions = nil
-	r.lostShardIDs = nil
-	r.mutex.Unlock()
+// handOverReadSessions copies the sessions of the led shards and waits for the replies,
+// since the server exits before runReplication would notice that it has lost those shards.
+func (s *Server) handOverReadSessions(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, sessionHandOverTimeout)
+	defer cancel()
+	var shardIDs []uint32
+	for _, state := range s.shards {
+		if state.isLeader() {
+			shardIDs = append(shardIDs, state.id)
+		}
+	}
+	pool := s.options.Router.Pool()
+	var calls sync.WaitGroup
+	s.readSessions.sendSessions(nil, shardIDs, s.options.Node.Name, func(address string, request rpc.Request) {
+		calls.Go(func() {
+			// A replica that does not reply will not be the next leader.
+			_, _ = pool.Call(ctx, address, request)
+		})
+	})
+	calls.Wait()
+}
 
+// sendSessions sends sessions, and all sessions of shardIDs, to the replicas on nodes other than localName.
+func (r *readSessions) sendSessions(
+	sessions []readsession.Session, shardIDs []uint32, localName string, send func(string, rpc.Request),
+) {
 	view := r.getView()
-	if view.Settings().Revision == protocol.Revision0 {
+	if !r.hasTable.Load() || view.Settings().Revision == protocol.Revision0 {
 		return
 	}
 	sender := sessionSender{
-		pool:        pool,
+		send:        send,
 		view:        view,
-		localNodeID: localNodeID,
+		localNodeID: view.NodeByName(localName).GetId(),
 		nowSeconds:  r.getTable().GetSeconds(),
 		batches:     map[uint32][]*protocol.ReadSession{},
 	}
-	for _, session := range changedSessions {
+	for _, session := range sessions {
 		sender.addSession(session)
 	}
-	if len(lostShardIDs) > 0 {
+	if len(shardIDs) > 0 {
 		for session := range r.getTable().ListSessions() {
-			if slices.Contains(lostShardIDs, uint32(session.ShardID)) {
+			if slices.Contains(shardIDs, uint32(session.ShardID)) {
 				sender.addSession(session)
 			}
 		}
@@ -89,7 +117,7 @@ func (r *readSessions) sendQueuedSessions(pool *rpc.Pool, localNodeID uint32) {
 
 // sessionSender batches the sessions of one round by receiving node.
 type sessionSender struct {
-	pool        *rpc.Pool
+	send        func(address string, request rpc.Request)
 	view        *clustermap.View
 	localNodeID uint32
 	nowSeconds  uint32
@@ -121,7 +149,7 @@ func (s *sessionSender) sendBatch(nodeID uint32) {
 	message := &protocol.CopyReadSessionsRequest{Sessions: s.batches[nodeID]}
 	delete(s.batches, nodeID)
 	if node := s.view.Node(nodeID); node != nil {
-		s.pool.Send(node.Address, rpc.Request{Method: protocol.Method_COPY_READ_SESSIONS, Message: message, IsBulk: true})
+		s.send(node.Address, rpc.Request{Method: protocol.Method_COPY_READ_SESSIONS, Message: message, IsBulk: true})
 	}
 }
 

@@ -162,7 +162,7 @@ func (s *Server) run() error {
 		s.workers.Go(s.runLookupWorker)
 	}
 	s.workers.Go(s.runMaintenance)
-	s.workers.Go(func() { s.readSessions.runReplication(s.ctx, s.options.Router.Pool(), nodeID) })
+	s.workers.Go(func() { s.readSessions.runReplication(s.ctx, s.options.Router.Pool(), s.options.Node.Name) })
 	s.registerHandlers()
 	s.options.Agent.StartHeartbeats(nodeID, s.fillHeartbeat)
 	s.isServing.Store(true)
@@ -233,6 +233,7 @@ func (s *Server) IsReady() bool {
 func (s *Server) HandOver(ctx context.Context) {
 	s.isHandingOver.Store(true)
 	if s.isServing.Load() {
+		s.handOverReadSessions(ctx)
 		s.host.HandOverAll(ctx)
 	}
 }

@@ -128,7 +128,8 @@ func (c *call) parseCompletion() (*completion, error) {
 // encoding must be the same in every release and must not depend on the declaration of any type.
 func (r *completion) computeFingerprint() string {
 	fingerprint := sha256.New()
-	fmt.Fprintf(fingerprint, "%s %q %q %q\n", formatCondition(r.condition), r.declared.value, r.checksumType, r.sizeText)
+	condition := formatCondition(r.condition)
+	fmt.Fprintf(fingerprint, "%s %q %q %q\n", condition, r.declared.value, r.checksumType, r.sizeText)
 	for _, part := range r.Parts {
 		elements := make([]string, len(part.Checksums))
 		for index, element := range part.Checksums {
@@ -171,7 +172,8 @@ func (c *call) commitUpload(request *completion, write repeatableWrite) (client.
 		return client.ObjectInfo{}, err
 	}
 	etag := request.computeETag()
-	return c.Client.CompleteUpload(c.newCommitContext(), c.bucket, c.key, c.getUploadID(), parts, client.CompleteOptions{
+	ctx := c.newCommitContext()
+	return c.Client.CompleteUpload(ctx, c.bucket, c.key, c.getUploadID(), parts, client.CompleteOptions{
 		Identity: write.identity, Condition: request.condition, ETag: etag,
 		UserMetadata: upload.UserMetadata, SystemMetadata: systemMetadata, Tags: upload.Tags,
 		Receipt: encodeReceipt(write.requestDigest, etag, systemMetadata),

@@ -31,7 +31,8 @@ func TestRetriedCopyReturnsFirstResult(t *testing.T) {
 				f.put("/runs/source", []byte("first"))
 				headers := []string{identity, sourceHeader, "X-Amz-Checksum-Algorithm: SHA256"}
 				first := f.put(path, nil, headers...)
-				for _, line := range []string{"HEAD " + path, "PUT /runs/source", "DELETE /runs/source", "PUT " + path} {
+				lines := []string{"HEAD " + path, "PUT /runs/source", "DELETE /runs/source", "PUT " + path}
+				for _, line := range lines {
 					f.send(line, nil)
 					f.viaGateway(1).send("PUT "+path, nil, headers...).requireEqual(first)
 				}

@@ -114,7 +114,8 @@ func (tr transfer) execute(f *fixture, endpoint string) ([]byte, error) {
 	directory := f.TempDir()
 	defer os.RemoveAll(directory)
 	outputPath := filepath.Join(directory, filepath.Base(overwrittenKey))
-	result := f.newTool("/bin/sh", "-c", tr.script, "sh").execute([]string{endpoint, f.getURL(overwrittenKey), outputPath})
+	shell := f.newTool("/bin/sh", "-c", tr.script, "sh")
+	result := shell.execute([]string{endpoint, f.getURL(overwrittenKey), outputPath})
 	if result.ExitCode != 0 {
 		return nil, fmt.Errorf("exit code %d: %s", result.ExitCode, result.Stderr)
 	}
