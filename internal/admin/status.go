@@ -75,6 +75,8 @@ type Reclamation struct {
 	// OldestUnconfirmedAgeSeconds bounds the age of the oldest unreclaimed aborted write, whose fragments stay unconfirmed
 	// until they are deleted. Stripes that were attached to an upload count in QueuedDeleteCount instead.
 	OldestUnconfirmedAgeSeconds float64 `json:"oldest_unconfirmed_age_seconds"`
+	// UnreclaimedBytes is the data of deleted fragments whose space is still allocated.
+	UnreclaimedBytes uint64 `json:"unreclaimed_bytes"`
 	// ReclaimedBytes counts from the start of each storage server's process.
 	ReclaimedBytes uint64  `json:"reclaimed_bytes"`
 	BytesPerSecond float64 `json:"bytes_per_second"`
@@ -249,6 +251,7 @@ func (s *Status) addDisk(disk *protocol.Disk, report *protocol.DiskReport) DiskS
 		status.CapacityBytes, status.FreeBytes, status.StoredBytes = report.CapacityBytes, report.FreeBytes, report.StoredBytes
 	}
 	s.Reclamation.UnconfirmedFragmentCount += report.GetUnconfirmedFragmentCount()
+	s.Reclamation.UnreclaimedBytes += report.GetUnreclaimedBytes()
 	s.Reclamation.ReclaimedBytes += report.GetReclaimedBytes()
 	s.Reclamation.OldestUnconfirmedAgeSeconds = max(s.Reclamation.OldestUnconfirmedAgeSeconds, float64(report.GetOldestUnconfirmedAgeMs())/1000)
 	if status.IsOffline && disk.State != protocol.State_STATE_DRAINING {

@@ -65,6 +65,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		{"free_bytes", "Free space of the active disks.", float64(status.Capacity.FreeBytes)},
 		{"max_disk_used_ratio", "Used share of the fullest active disk.", status.Capacity.MaxDiskUsedRatio},
 		{"queued_deletes", "Fragment deletes that no disk has acknowledged yet.", float64(status.Reclamation.QueuedDeleteCount)},
+		{"unreclaimed_bytes", "Deleted data that still takes space.", float64(status.Reclamation.UnreclaimedBytes)},
 		{"unconfirmed_fragments", "Stored fragments whose write is uncommitted, or aborted and not yet reclaimed.", float64(status.Reclamation.UnconfirmedFragmentCount)},
 		{"oldest_unconfirmed_fragment_age_seconds", "Upper bound on the age of the oldest unreclaimed aborted write on a reporting disk, except stripes attached to an upload.", status.Reclamation.OldestUnconfirmedAgeSeconds},
 	} {

@@ -27,6 +27,7 @@ func TestLeaderExportsEveryMetricOfTheAlertRules(t *testing.T) {
 	f.addStorageNodes(2)
 	report := newUsableReport()
 	report.OldestUnconfirmedAgeMs, report.FreeBytes = 1_000_000, 10*gibibyte
+	report.UnreclaimedBytes = 8192
 	observed.nodes[testStorageNodeID] = nodeObservation{heartbeat: newDiskHeartbeat(report)}
 	observed.nodes[1] = nodeObservation{heartbeat: &protocol.HeartbeatRequest{Groups: []*protocol.GroupReport{
 		{GroupId: 0, QueuedDeleteCount: 5, Repair: &protocol.RepairReport{DegradedStripeCount: 3}},
@@ -42,6 +43,7 @@ func TestLeaderExportsEveryMetricOfTheAlertRules(t *testing.T) {
 		"cpstore_cluster_oldest_unconfirmed_fragment_age_seconds": 1000,
 		"cpstore_cluster_degraded_stripes":                        7,
 		"cpstore_cluster_unreadable_stripes":                      1,
+		"cpstore_cluster_unreclaimed_bytes":                       8192,
 		"cpstore_cluster_queued_deletes":                          11,
 		"cpstore_cluster_leaderless_shards":                       3,
 		"cpstore_cluster_under_replicated_shards":                 5,

@@ -428,8 +428,10 @@ type DiskReport struct {
 	OldestUnconfirmedAgeMs   uint64 `protobuf:"varint,8,opt,name=oldest_unconfirmed_age_ms,json=oldestUnconfirmedAgeMs,proto3" json:"oldest_unconfirmed_age_ms,omitempty"`
 	// Since the process started.
 	ReclaimedBytes uint64 `protobuf:"varint,9,opt,name=reclaimed_bytes,json=reclaimedBytes,proto3" json:"reclaimed_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Data of deleted fragments whose space is still allocated.
+	UnreclaimedBytes uint64 `protobuf:"varint,10,opt,name=unreclaimed_bytes,json=unreclaimedBytes,proto3" json:"unreclaimed_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DiskReport) Reset() {
@@ -528,6 +530,13 @@ func (x *DiskReport) GetOldestUnconfirmedAgeMs() uint64 {
 func (x *DiskReport) GetReclaimedBytes() uint64 {
 	if x != nil {
 		return x.ReclaimedBytes
+	}
+	return 0
+}
+
+func (x *DiskReport) GetUnreclaimedBytes() uint64 {
+	if x != nil {
+		return x.UnreclaimedBytes
 	}
 	return 0
 }
@@ -1605,7 +1614,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11HeartbeatResponse\x123\n" +
 	"\vsync_counts\x18\x01 \x03(\v2\x12.cpstore.SyncCountR\n" +
 	"syncCounts\x12&\n" +
-	"\x0fcluster_unix_ms\x18\x02 \x01(\x03R\rclusterUnixMs\"\x8a\x03\n" +
+	"\x0fcluster_unix_ms\x18\x02 \x01(\x03R\rclusterUnixMs\"\xb7\x03\n" +
 	"\n" +
 	"DiskReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x12\n" +
@@ -1619,7 +1628,9 @@ const file_control_proto_rawDesc = "" +
 	"\x0efragment_count\x18\x06 \x01(\x04R\rfragmentCount\x12<\n" +
 	"\x1aunconfirmed_fragment_count\x18\a \x01(\x04R\x18unconfirmedFragmentCount\x129\n" +
 	"\x19oldest_unconfirmed_age_ms\x18\b \x01(\x04R\x16oldestUnconfirmedAgeMs\x12'\n" +
-	"\x0freclaimed_bytes\x18\t \x01(\x04R\x0ereclaimedBytes\"\xdf\x02\n" +
+	"\x0freclaimed_bytes\x18\t \x01(\x04R\x0ereclaimedBytes\x12+\n" +
+	"\x11unreclaimed_bytes\x18\n" +
+	" \x01(\x04R\x10unreclaimedBytes\"\xdf\x02\n" +
 	"\vGroupReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +

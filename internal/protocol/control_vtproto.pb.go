@@ -180,6 +180,7 @@ func (m *DiskReport) CloneVT() *DiskReport {
 	r.UnconfirmedFragmentCount = m.UnconfirmedFragmentCount
 	r.OldestUnconfirmedAgeMs = m.OldestUnconfirmedAgeMs
 	r.ReclaimedBytes = m.ReclaimedBytes
+	r.UnreclaimedBytes = m.UnreclaimedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -795,6 +796,9 @@ func (this *DiskReport) EqualVT(that *DiskReport) bool {
 		return false
 	}
 	if this.ReclaimedBytes != that.ReclaimedBytes {
+		return false
+	}
+	if this.UnreclaimedBytes != that.UnreclaimedBytes {
 		return false
 	}
 	if this.Path != that.Path {
@@ -1707,6 +1711,11 @@ func (m *DiskReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Path)))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.UnreclaimedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreclaimedBytes))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.ReclaimedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReclaimedBytes))
@@ -2888,6 +2897,9 @@ func (m *DiskReport) SizeVT() (n int) {
 	}
 	if m.ReclaimedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReclaimedBytes))
+	}
+	if m.UnreclaimedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreclaimedBytes))
 	}
 	l = len(m.Path)
 	if l > 0 {
@@ -4277,6 +4289,25 @@ func (m *DiskReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReclaimedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreclaimedBytes", wireType)
+			}
+			m.UnreclaimedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreclaimedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -27,11 +27,12 @@ const (
 // backlog summarizes the unconfirmed fragments.
 type backlog struct {
 	fragmentCount uint64
-	oldestSince   time.Time
+	// oldestSince also covers the deleted fragments that await a rewrite. It is zero if there is neither kind.
+	oldestSince time.Time
 }
 
 func (b *backlog) getOldestAge() time.Duration {
-	if b.fragmentCount == 0 {
+	if b.oldestSince.IsZero() {
 		return 0
 	}
 	return time.Since(b.oldestSince)
@@ -158,9 +159,10 @@ func (c *collector) publishBacklog() {
 	if err != nil {
 		return // The store is offline, which its supervisor reports.
 	}
-	summary.oldestSince = time.Now().Add(-c.store.GetUptime().Sub(oldestSince))
-	c.disk.backlog.Store(summary)
-	if summary.fragmentCount > 0 {
+	retainedAge := c.store.GetRetainedAge()
+	if summary.fragmentCount > 0 || retainedAge > 0 {
+		summary.oldestSince = time.Now().Add(-max(c.store.GetUptime().Sub(oldestSince), retainedAge))
 		c.store.RecordUptime()
 	}
+	c.disk.backlog.Store(summary)
 }

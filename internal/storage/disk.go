@@ -159,5 +159,6 @@ func (d *disk) newReport(diskID uint32) *protocol.DiskReport {
 		UnconfirmedFragmentCount: unconfirmed.fragmentCount,
 		OldestUnconfirmedAgeMs:   uint64(unconfirmed.getOldestAge().Milliseconds()),
 		ReclaimedBytes:           stats.ReclaimedBytes,
+		UnreclaimedBytes:         stats.UnreclaimedBytes,
 	}
 }

@@ -29,8 +29,11 @@ func (d *disk) registerMetrics() {
 	addGauge("fragments", "Stored fragments.", func() float64 { return float64(d.getStats().FragmentCount) })
 	addGauge("unconfirmed_fragments", "Stored fragments that are not known to be committed.",
 		func() float64 { return float64(d.backlog.Load().fragmentCount) })
-	addGauge("oldest_unconfirmed_fragment_age_seconds", "Age of the oldest unconfirmed fragment, downtime excluded.",
+	addGauge("oldest_unconfirmed_fragment_age_seconds",
+		"Longest time, downtime excluded, for which a fragment has been unconfirmed or has awaited a rewrite.",
 		func() float64 { return d.backlog.Load().getOldestAge().Seconds() })
+	addGauge("unreclaimed_bytes", "Data of deleted fragments whose space is still allocated.",
+		func() float64 { return float64(d.getStats().UnreclaimedBytes) })
 	addCounter("commits_total", "Group commits, each with one sync.", func() uint64 { return d.getStats().CommitCount })
 	addCounter("written_bytes_total", "Bytes appended to segments, headers and padding included.", func() uint64 { return d.getStats().WrittenBytes })
 	addCounter("reclaimed_bytes_total", "Data of deleted fragments that has been returned to the file system.", func() uint64 { return d.getStats().ReclaimedBytes })

@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/node"
 	"github.com/curlew-genomics/cpstore/internal/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
@@ -82,6 +83,37 @@ func TestSmallAbortedWritesBetweenCommittedOnesAreReclaimed(t *testing.T) {
 		})
 		require.Less(t, allocatedBytes[1], allocatedBytes[0]*11/10, "object size %d", size)
 	}
+}
+
+// Holes free nothing here, as on btrfs, and the servers crash every minute.
+func TestStatusCountsAbortedWriteUntilItsSpaceIsFree(t *testing.T) {
+	runSimulation(t, func(options *simcluster.Options) {
+		options.ConfigureEnvironment = func(_ string, environment *node.Environment) {
+			environment.FS.(*filesystem.Memory).SetBlockSize(1 << 30)
+		}
+	}, func(t *testing.T, f *fixture) {
+		const size, codedSize = 4 << 20, 6 << 20
+		f.putObjects()
+		initialBytes := f.MeasureStorageBytes()
+		f.abandonWrite(size)
+		startTime := time.Now()
+		time.Sleep(time.Minute)
+		for f.MeasureStorageBytes()-initialBytes >= size/8 {
+			require.Less(t, time.Since(startTime), 15*time.Minute)
+			status, err := f.GetStatus()
+			require.NoError(t, err)
+			reclamation := status.Reclamation
+			require.EqualValues(t, codedSize, reclamation.UnconfirmedFragmentCount*size/4+reclamation.UnreclaimedBytes)
+			require.Positive(t, reclamation.OldestUnconfirmedAgeSeconds)
+			require.Zero(t, reclamation.ReclaimedBytes)
+			for _, crashed := range f.ListNodes(config.RoleStorage) {
+				crashed.Kill()
+				f.startNodes(crashed)
+			}
+			time.Sleep(time.Minute + 2*time.Second)
+		}
+		f.requireContents()
+	})
 }
 
 // The header page of one abandoned fragment reads as zeros, on a disk with many committed fragments. Its deadline is
