@@ -29,7 +29,7 @@ the SDKs' tracing and retry headers. The cost remains: run `make test-clients` b
 
 ## Write IDs
 
-- `amz-sdk-invocation-id`, scoped by key and operation, becomes the idempotency key.
+- `amz-sdk-invocation-id`, scoped by key and operation, becomes the idempotency key, [for some SDKs](s3-retries.md).
 - A write with such a key is never resolved by the gateway: resolving records an abort, which
   would refuse the SDK's next try. Only writes with a generated ID are resolved after an unknown outcome.
 - CompleteMultipartUpload uses a digest of the upload ID and the request, because a repetition from
