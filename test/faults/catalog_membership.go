@@ -21,6 +21,8 @@ const (
 	stepTimeout      = netfault.MaxStepOutage + time.Second
 	maxMoveDuration  = 25 * time.Second
 	stepPollInterval = 10 * time.Millisecond
+	// burstInterval puts a heartbeat into most bursts.
+	burstInterval = 100 * time.Millisecond
 	// minLoadInterval bounds the probe load of all shards together.
 	minLoadInterval = time.Millisecond
 )
@@ -38,7 +40,7 @@ var weightedStepNames = []string{
 func (f *fault) planServerChange(role string, minCount int) (change func() error, err error) {
 	inService := filterHosts(f.listHosts(role), func(listed *host) bool { return !listed.isDraining })
 	isJoin := f.random.IntN(maxSpareCount) >= len(inService)-minCount
-	isReplacement := f.random.IntN(3) == 0
+	isReplacement := f.random.IntN(2) == 0
 	var joining, drained *host
 	if isJoin || isReplacement {
 		joining, err = f.addServer(role)
@@ -102,14 +104,14 @@ func (f *fault) planReplicaMoves(losesServer bool) {
 		return // The rules of a second fault would replace those of the first.
 	}
 	f.roundHasMoves = true
+	var lost *host
+	if losesServer {
+		lost = f.pickDamageTarget(config.RoleMetadata, false)
+	}
 	changeServers, err := f.planServerChange(config.RoleMetadata, int(f.settings.ReplicaCount))
 	if err != nil {
 		f.reportFaultError(f, err)
 		return
-	}
-	var lost *host
-	if losesServer {
-		lost = f.pickDamageTarget(config.RoleMetadata, false)
 	}
 	lossStepName := pickElement(f.random, weightedStepNames...)
 	var outageStepName string
@@ -140,18 +142,20 @@ func (f *fault) planReplicaMoves(losesServer bool) {
 }
 
 // addStepOutages aims outages at the steps of one name, or at all for "". It may also
-// make the links deliver in bursts, so that other messages fall between and on the phases of a step.
+// delay the links and make them deliver in bursts, so that other messages fall between and on the phases of a step.
 func (f *fault) addStepOutages(stepName string) error {
-	probability := pickElement(f.random, 0.5, 0.7, 0.9)
+	probability := pickElement(f.random, 0.5, 0.65, 0.8)
 	isLinkWide := f.random.IntN(4) == 0
 	hasDelays := stepName != "" || f.random.IntN(4) == 0
 	servers := f.listHosts(config.RoleMetadata)
 	for _, receiver := range servers {
-		var interval time.Duration
+		var delay, interval time.Duration
 		if hasDelays {
-			interval = drawLogUniform(f.random, 20*time.Millisecond, 150*time.Millisecond)
+			delay = drawLogUniform(f.random, 80*time.Millisecond, 200*time.Millisecond)
+			interval = burstInterval
 		}
 		err := f.addLinkRules(servers, []*host{receiver}, func(rule *netfault.Rule) {
+			rule.SendDelay += delay
 			rule.SendInterval = interval
 			rule.Batches.StepOutageProbability = probability
 			rule.Batches.OutageStepName = stepName
@@ -178,7 +182,7 @@ func (f *fault) loseServerAtStep(lost *host, stepName string) error {
 	if waitForStep(leaders, stepName, timeout) {
 		f.countAction("server lost at step " + stepName)
 	}
-	time.Sleep(drawLogUniform(f.random, 50*time.Millisecond, 2*time.Second))
+	time.Sleep(drawLogUniform(f.random, 500*time.Millisecond, 2*time.Second))
 	f.logger.Info("lose server", "node", lost.Name)
 	return f.loseServers([]*host{lost})
 }

@@ -23,6 +23,8 @@ const (
 	recoveryTimeout = time.Minute
 	// offlineDiskTimeout leaves a corrupted disk the time to rebuild its index.
 	offlineDiskTimeout = 15 * time.Second
+	// maxStatusAge bounds the age of the heartbeats from which a status is computed.
+	maxStatusAge = 3 * time.Second
 	// timerSlack stands in for the delays that do not shrink with the cluster's timers.
 	timerSlack = time.Minute
 )

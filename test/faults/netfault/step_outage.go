@@ -33,16 +33,31 @@ const (
 	phaseAfterCommit
 )
 
-// weightedOutages holds the kinds of outage. Repeating one raises its probability.
-var weightedOutages = slices.Concat(
-	slices.Repeat([]outage{
+// drawOutageKind returns an outage with a random phase and dropsOnlyEntries.
+func drawOutageKind(duration time.Duration, rule BatchRule) outage {
+	kinds := []outage{
 		{phase: phaseBeforeEntry},
 		{phase: phaseAfterEntry},
 		{phase: phaseAfterEntry, dropsOnlyEntries: true},
 		{phase: phaseBeforeCommit},
-	}, 4),
-	[]outage{{phase: phaseBeforeEntry, dropsOnlyEntries: true}, {phase: phaseAfterCommit}},
-)
+		{phase: phaseBeforeEntry, dropsOnlyEntries: true},
+		{phase: phaseAfterCommit},
+	}
+	switch {
+	case rand.IntN(8) == 0:
+		// Every kind is possible in every case.
+	case duration <= maxBriefOutage:
+		// The peer lags, and then receives several steps at once.
+		kinds = kinds[:1]
+	case rule.OutageStepName == "":
+		// A partition forms while the step is replicated, and the leader continues.
+		kinds = kinds[:2]
+	default:
+		// The peers are left with different logs and commit indexes, for the loss of their leader.
+		kinds = kinds[:4]
+	}
+	return kinds[rand.IntN(len(kinds))]
+}
 
 // outage is a period in which a process's messages to one peer are dropped.
 type outage struct {
@@ -134,9 +149,10 @@ func (s *stepOutages) drawOutageLocked(link groupLink, sent step, rule BatchRule
 	s.drawnIndexes[link] = sent.index
 	isAimedAt := rule.OutageStepName == "" || rule.OutageStepName == sent.name
 	if isAimedAt && rand.Float64() < rule.StepOutageProbability {
-		drawn := weightedOutages[rand.IntN(len(weightedOutages))]
+		duration := s.lastSteps[link.groupID].duration
+		drawn := drawOutageKind(duration, rule)
 		drawn.stepIndex = sent.index
-		drawn.duration = s.lastSteps[link.groupID].duration
+		drawn.duration = duration
 		s.pending[link] = append(s.pending[link], drawn)
 	}
 }
