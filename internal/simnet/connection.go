@@ -56,6 +56,19 @@ type pipe struct {
 	isReaderClosed bool
 	isReset        bool
 	changed        signal
+	// idleTime is when the last written byte has left, on a link with a bandwidth.
+	idleTime time.Time
+}
+
+// scheduleArrivalLocked returns when byteCount bytes that are written to p now can be read.
+func (n *Network) scheduleArrivalLocked(p *pipe, byteCount int) time.Time {
+	departureTime := time.Now()
+	if bytesPerSecond := n.bandwidths[p.link]; bytesPerSecond > 0 {
+		transmissionTime := time.Duration(byteCount) * time.Second / time.Duration(bytesPerSecond)
+		departureTime = departureTime.Add(max(time.Until(p.idleTime), 0) + transmissionTime)
+		p.idleTime = departureTime
+	}
+	return departureTime.Add(n.getDelayLocked(p.link))
 }
 
 func (p *pipe) reset() { p.segments, p.byteCount, p.isReset = nil, 0, true }
@@ -149,7 +162,8 @@ func (c *connection) Write(data []byte) (writeCount int, err error) {
 			p.changed.wait(&n.mutex, nil, c.writeDeadline)
 			continue
 		}
-		p.segments = append(p.segments, segment{slices.Clone(data[writeCount:][:byteCount]), time.Now().Add(n.getDelayLocked(p.link))})
+		arrivalTime := n.scheduleArrivalLocked(p, byteCount)
+		p.segments = append(p.segments, segment{slices.Clone(data[writeCount:][:byteCount]), arrivalTime})
 		p.byteCount += byteCount
 		writeCount += byteCount
 		p.changed.broadcast()

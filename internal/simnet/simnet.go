@@ -31,6 +31,7 @@ type Network struct {
 	poweredOffHosts map[string]bool
 	delays          map[link]time.Duration
 	defaultDelay    time.Duration
+	bandwidths map[link]int // in bytes per second
 	// faultsChanged wakes blocked dials.
 	faultsChanged signal
 }
@@ -41,6 +42,7 @@ func New() *Network {
 		hosts: map[string]*Host{}, listeners: map[string]*listener{}, addressOwners: map[string]string{},
 		connections: map[*connection]struct{}{}, blockedLinks: map[link]bool{}, isolatedHosts: map[string]bool{},
 		stalledHosts: map[string]bool{}, poweredOffHosts: map[string]bool{}, delays: map[link]time.Duration{},
+		bandwidths: map[link]int{},
 	}
 }
 
@@ -106,6 +108,11 @@ func (n *Network) SetDelay(from, to string, delay time.Duration) {
 
 // SetDefaultDelay sets the one-way delay of the links without a SetDelay.
 func (n *Network) SetDefaultDelay(delay time.Duration) { n.update(func() { n.defaultDelay = delay }) }
+
+// SetBandwidth limits what each connection carries from one host to another. 0 removes the limit.
+func (n *Network) SetBandwidth(from, to string, bytesPerSecond int) {
+	n.update(func() { n.bandwidths[link{from, to}] = bytesPerSecond })
+}
 
 // ResetConnections breaks a host's connections and drops their undelivered data.
 func (n *Network) ResetConnections(name string) { n.update(func() { n.resetLocked(name) }) }

@@ -73,6 +73,7 @@ func startSimulatedCluster(t *testing.T, shape topology) cluster {
 		m := machines[attached.Config.Name]
 		m.node = attached
 		m.cluster = simulated
+		limitMetadataBandwidth(simulated)
 		return m
 	}
 	for _, listed := range simulated.ListNodes("") {
@@ -87,6 +88,18 @@ func startSimulatedCluster(t *testing.T, shape topology) cluster {
 		return nil
 	}
 	return started
+}
+
+// limitMetadataBandwidth bounds the CPU time of a simulated second. Diverged replicas retransmit
+// their logs without a pause, and the run would otherwise not reach the timeout of a check.
+func limitMetadataBandwidth(simulated *simcluster.Cluster) {
+	const bytesPerSecond = 10 << 20
+	servers := simulated.ListNodes(config.RoleMetadata)
+	for _, sender := range servers {
+		for _, receiver := range servers {
+			simulated.Network.SetBandwidth(sender.Config.Name, receiver.Config.Name, bytesPerSecond)
+		}
+	}
 }
 
 func (m *simulatedMachine) listSteps() []string {

@@ -10,8 +10,9 @@ import (
 
 const (
 	// A brief outage ends before any election timeout. A long one outlasts most of them.
+	minBriefOutage = 50 * time.Millisecond
 	maxBriefOutage = 150 * time.Millisecond
-	minLongOutage  = 2 * time.Second
+	minLongOutage  = 3 * time.Second
 	// MaxStepOutage bounds an outage that a step of a configuration change starts.
 	MaxStepOutage = 6 * time.Second
 
@@ -136,7 +137,7 @@ func (s *stepOutages) filterBatch(address string, batch []byte, rule BatchRule) 
 // drawOutageLocked has no effect if the step has been sent on link before.
 func (s *stepOutages) drawOutageLocked(link groupLink, sent step, rule BatchRule) {
 	if sent.index > s.lastSteps[link.groupID].stepIndex {
-		duration := rand.N(maxBriefOutage)
+		duration := minBriefOutage + rand.N(maxBriefOutage-minBriefOutage)
 		if rule.OutageStepName != "" || rand.IntN(2) == 0 {
 			duration = minLongOutage + rand.N(MaxStepOutage-minLongOutage)
 		}
