@@ -1,0 +1,111 @@
+package mutants
+
+import "github.com/curlew-genomics/cpstore/test/history"
+
+// substitution replaces the only occurrence of a text in a source file.
+type substitution struct{ path, original, replacement string }
+
+type mutant struct {
+	name string
+	// faultKinds limits the faults to those against which the mechanism protects.
+	faultKinds string
+	// The flags of TestSimulatedCluster and of `cpfault local` follow the common ones, and override them.
+	simulatedFlags, processFlags []string
+	// maxSeedCount replaces defaultSeedCount for a mutant that only a share of the seeds finds.
+	maxSeedCount     int
+	expectedPromises []history.Promise
+	// substitutions also disable the assertions that restate the mechanism, so that the checks must find its absence.
+	substitutions []substitution
+}
+
+var mutants = []mutant{
+	{
+		name:             "abort-fence",
+		faultKinds:       "duplicate",
+		expectedPromises: []history.Promise{history.Durability},
+		substitutions: []substitution{
+			{"internal/shard/attempt.go", "if !t.isAttemptPending(attemptID) {", "if false {"},
+		},
+	},
+	{
+		name:             "read-lease",
+		faultKinds:       "duplicate",
+		expectedPromises: []history.Promise{history.Retention},
+		substitutions: []substitution{{
+			"internal/shard/garbage.go",
+			"computeGarbageDelayMs() uint64 {", "computeGarbageDelayMs() uint64 { if true { return 0 }",
+		}},
+	},
+	{
+		name:             "outcome-record",
+		faultKinds:       "lost-replies",
+		simulatedFlags:   []string{"-duration=1m"},
+		expectedPromises: []history.Promise{history.ExactlyOnce},
+		substitutions:    []substitution{{"internal/shard/outcome.go", "t.setRow(write.key, recorded)", ""}},
+	},
+	{
+		name:             "read-confirmation",
+		faultKinds:       "isolate-leader",
+		simulatedFlags:   []string{"-duration=4m"},
+		expectedPromises: []history.Promise{history.Linearizability},
+		substitutions: []substitution{
+			{"internal/multiraft/confirmation.go", "isConfirmed() bool {", "isConfirmed() bool { if true { return true }"},
+		},
+	},
+	{
+		name:             "fragment-fsync",
+		faultKinds:       "total-power-loss",
+		simulatedFlags:   []string{"-duration=0s"},
+		expectedPromises: []history.Promise{history.Durability},
+		substitutions:    []substitution{{"internal/segment/committer.go", "\t\terr = c.file.SyncData()\n", ""}},
+	},
+	{
+		name:             "checksum-verification",
+		faultKinds:       "flipped-bits",
+		simulatedFlags:   []string{"-duration=4m"},
+		expectedPromises: []history.Promise{history.Integrity},
+		// The checksum of the whole object goes too, so that only the harness's own comparison can notice.
+		substitutions: []substitution{
+			{"internal/stripeio/verify.go", "table, data []byte) error {", "table, data []byte) error { if true { return nil }"},
+			{"client/verify.go", "verifyNext(data []byte) error {", "verifyNext(data []byte) error { if true { return nil }"},
+		},
+	},
+	{
+		name:             "empty-disk-rule",
+		faultKinds:       "empty-disk-failover",
+		simulatedFlags:   []string{"-duration=0s"},
+		expectedPromises: []history.Promise{history.Linearizability, history.ExactlyOnce, history.OneWinner},
+		substitutions: []substitution{
+			{"internal/membership/member.go", "if node.StoreId == m.host.StoreID() {", "if node.Name == m.options.Node.Name {"},
+		},
+	},
+	{
+		name:           "commit-index-in-appends",
+		faultKinds:     "replica-move",
+		simulatedFlags: []string{"-duration=0s", "-shards=96"},
+		processFlags:   []string{"--duration=0s", "--shards=256", "--workers=4"},
+		maxSeedCount:   20,
+		// Diverged replicas may also never agree on another entry.
+		expectedPromises: []history.Promise{history.Durability, history.Linearizability, history.Progress},
+		substitutions: []substitution{
+			{
+				"internal/multiraft/commit_index.go",
+				"max(leader.appendCommitIndex, g.lastControlEntryIndex)", "leader.appendCommitIndex",
+			},
+			{"internal/multiraft/commit_index.go", "if len(changeIndexes) > 1 {", "if false {"},
+			{"internal/multiraft/assertions.go", "commitIndex >= min(message.GetCommit(), g.lastControlEntryIndex)", "true"},
+			{"internal/multiraft/assertions.go", "len(changeIndexes) <= 1", "true"},
+		},
+	},
+	{
+		name:             "commit-index-in-votes",
+		faultKinds:       "replica-move-loss",
+		simulatedFlags:   []string{"-duration=0s", "-shards=96"},
+		processFlags:     []string{"--duration=0s", "--shards=256", "--workers=4"},
+		maxSeedCount:     20,
+		expectedPromises: []history.Promise{history.Progress},
+		substitutions: []substitution{
+			{"internal/multiraft/commit_index.go", "if m.commit > g.peerCommit.index {", "if false {"},
+		},
+	},
+}
