@@ -57,6 +57,19 @@ func TestDelayAndClose(t *testing.T) {
 	})
 }
 
+func TestBandwidthDelaysLaterWrites(t *testing.T) {
+	runConnected(t, func(t *testing.T, network *Network, client, server net.Conn) {
+		network.SetBandwidth("client", "server", 1)
+		startTime := time.Now()
+		writeByte(t, client)
+		writeByte(t, client)
+		for _, expectedDelay := range []time.Duration{time.Second, 2 * time.Second} {
+			require.NoError(t, readByte(server))
+			require.Equal(t, expectedDelay, time.Since(startTime))
+		}
+	})
+}
+
 func TestBlockIsOneWayAndHealDelivers(t *testing.T) {
 	runConnected(t, func(t *testing.T, network *Network, client, server net.Conn) {
 		network.Block("client", "server")

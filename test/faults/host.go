@@ -3,6 +3,7 @@ package faults
 import (
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -77,13 +78,25 @@ func (h *host) addRule(change func(*rules)) (remove func() error, err error) {
 	return remove, updateChanges(func() { h.changes = append(h.changes, &change) })
 }
 
-// stopServer kills the server. It returns errCrashed if the server had panicked, which the kill would hide.
+// stopServer kills the server. It returns an earlier exit without an excuse, which the kill would hide.
 func (h *host) stopServer() error {
-	err := h.machine.getExit()
-	if h.machine.kill(); errors.Is(err, errCrashed) {
-		return err
+	exit := h.machine.getExit()
+	h.machine.kill()
+	if exit == nil || h.isExitExcused(exit) {
+		return nil
 	}
-	return nil
+	return exit
+}
+
+// isExitExcused reports whether a disk fault or a finished drain explains exit. Neither excuses a panic.
+func (h *host) isExitExcused(exit error) bool {
+	if errors.Is(exit, errCrashed) || strings.Contains(exit.Error(), "invariant violated") {
+		return false
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	isRemoved := h.isDraining && strings.Contains(exit.Error(), "was removed from the cluster")
+	return isRemoved || h.isCorrupted || h.hasDiskErrors
 }
 
 // tryStart starts the server. A fault may defeat that, so superviseServers repeats it and evaluates the failure.

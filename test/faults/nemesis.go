@@ -67,7 +67,7 @@ func (n *nemesis) injectFaults(ctx context.Context, duration time.Duration) {
 		if hadLostServers {
 			n.recoverCluster()
 		}
-		if (hadLostServers || n.random.IntN(2) == 0) && time.Now().Before(deadline) {
+		if hadLostServers || (n.random.IntN(2) == 0 && time.Now().Before(deadline)) {
 			n.healDamage()
 		}
 		time.Sleep(drawLogUniform(n.random, n.maxShortDuration/50, n.maxShortDuration/2))

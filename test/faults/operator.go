@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/admin"
@@ -81,8 +80,7 @@ func (n *nemesis) superviseServers() {
 	}
 }
 
-// superviseServer returns an exit that neither a disk fault nor a finished drain excuses.
-// A corrupted server that keeps failing gets empty disks.
+// superviseServer returns an exit without an excuse. A corrupted server that keeps failing gets empty disks.
 func (n *nemesis) superviseServer(server *host) error {
 	exit := errors.Join(server.machine.getExit(), server.machine.start())
 	if exit == nil {
@@ -96,9 +94,7 @@ func (n *nemesis) superviseServer(server *host) error {
 			return err
 		}
 	}
-	isRemoved := server.isDraining && strings.Contains(exit.Error(), "was removed from the cluster")
-	isExcused := isRemoved || server.isCorrupted || server.hasDiskErrors
-	if errors.Is(exit, errCrashed) || !isExcused {
+	if !server.isExitExcused(exit) {
 		return exit
 	}
 	return server.tryStart()
