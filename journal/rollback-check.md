@@ -31,3 +31,6 @@ The blind spot is a rollback that no answering node witnessed, while a co-voter 
 bucket was created, and restarted with the agent's cached map, which is saved at most every 10 s. They refused the
 bucket until the control group returned. The membership record held a map only as of the last replica change; it is
 now saved at every epoch. The test has since passed 40 runs in a row.
+
+A witness was identified by its address. A storage server that had taken over a dead node's address answered for both, so two nodes
+made a majority of seven with this one (`TestWitnessIsCountedOnceAfterAddressReuse`). An answer now carries its node's name.

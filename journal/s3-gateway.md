@@ -61,6 +61,8 @@ without and 301–363 µs with. It stays for the saved system calls.
 
 ### A connection loop instead of http.Server
 
+The loop is in `9c4cb00` and has since been removed: see [anonymous connections](anonymous-connections.md).
+
 For every request, `http.Server` starts a goroutine and a read to detect a disconnect, cancels that
 read with two deadline changes, and clones the response header. None of that can be turned off.
 `internal/s3/http1` keeps net/http's parser and header writer and replaces the loop: it watches a

@@ -65,6 +65,11 @@ func (s *Status) listProblems() (problems []string) {
 			}
 		}
 	}
+	for _, node := range s.Details.GetMap().GetNodes() {
+		if node.IsRelabeling {
+			problems = append(problems, fmt.Sprintf("stripes do not yet obey the new machine or rack of node %q", node.Name))
+		}
+	}
 	if refusal := s.DescribePutRefusal(); refusal != "" {
 		problems = append(problems, refusal)
 	}

@@ -226,7 +226,8 @@ func (s *Status) addDisks(view *clustermap.View, drainedShardCounts map[uint32]i
 		}
 	}
 	for _, disk := range view.Disks() {
-		if disk.State == protocol.State_STATE_REMOVED {
+		isRebuilt := disk.IsReplaced && disk.IsOffline && s.DegradedStripeCount == 0
+		if disk.State == protocol.State_STATE_REMOVED || isRebuilt {
 			continue
 		}
 		diskStatus := s.addDisk(disk, reports[disk.Id])
@@ -254,6 +255,11 @@ func (s *Status) addDisk(disk *protocol.Disk, report *protocol.DiskReport) DiskS
 	s.Reclamation.UnreclaimedBytes += report.GetUnreclaimedBytes()
 	s.Reclamation.ReclaimedBytes += report.GetReclaimedBytes()
 	s.Reclamation.OldestUnconfirmedAgeSeconds = max(s.Reclamation.OldestUnconfirmedAgeSeconds, float64(report.GetOldestUnconfirmedAgeMs())/1000)
+	// Its successor is in service, and its stripes count as degraded until they are rebuilt.
+	if disk.IsReplaced && status.IsOffline {
+		status.State = "replaced"
+		return status
+	}
 	if status.IsOffline && disk.State != protocol.State_STATE_DRAINING {
 		s.Capacity.OfflineDiskCount++
 	}

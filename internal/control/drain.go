@@ -45,6 +45,7 @@ func (d *draft) drainDisk(diskID uint32) error {
 		return err
 	}
 	disk.State = stateDraining
+	disk.IsReplaced = false
 	return nil
 }
 

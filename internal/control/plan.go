@@ -59,7 +59,9 @@ func (d *draft) plan(observed *observation) {
 		}
 	}
 	newBalancer(d, candidates).balance(observed.groupReports)
+	d.drainReplacedDisks(observed, lostTimeout)
 	d.finishDrains(observed.groupReports)
+	d.finishRelabeling(observed.groupReports)
 	d.raiseRevision()
 }
 
@@ -101,6 +103,7 @@ func updateDisk(disk *protocol.Disk, observed *observation, lostTimeout time.Dur
 		disk.IsOffline = false
 		if disk.State == stateLost {
 			disk.State = stateActive
+			disk.IsReplaced = false
 		}
 		if isSpaceUpdateNeeded(disk, report, observed.isSpaceUpdateDue) {
 			disk.CapacityBytes, disk.FreeBytes, disk.StoredBytes = report.CapacityBytes, report.FreeBytes, report.StoredBytes

@@ -66,13 +66,13 @@ func (d *draft) registerNode(request *protocol.RegisterNodeRequest) (*protocol.R
 }
 
 func findStore(disks []*protocol.Disk, storeID uint64) *protocol.Disk {
-	return findRecord(disks, func(disk *protocol.Disk) bool { return disk.StoreId == storeID })
+	return findRecord(disks, func(disk *protocol.Disk) bool { return storeID != 0 && disk.StoreId == storeID })
 }
 
 // checkRegistration compares a request with the map. node is nil for a new name.
 func (d *draft) checkRegistration(node *protocol.Node, request *protocol.RegisterNodeRequest) error {
 	listed := request.Node
-	if err := d.checkRevision(listed); err != nil {
+	if err := cmp.Or(d.checkRevision(listed), d.checkLabels(node, listed), d.checkStorageAddress(node, listed)); err != nil {
 		return err
 	}
 	newDiskCount := 0
@@ -108,9 +108,6 @@ func (d *draft) checkRegistration(node *protocol.Node, request *protocol.Registe
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "node %q was removed from the cluster; to add the machine again, empty its directories and give it a new name", node.Name)
 	case node.Role != listed.Role:
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "node %q is registered with role %s, not %s", node.Name, node.Role, listed.Role)
-	case (node.Machine != cmp.Or(listed.Machine, listed.Name) || node.Rack != listed.Rack) && d.holdsData(node.Id):
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "node %q holds data as machine %q in rack %q, so it cannot become machine %q in rack %q",
-			node.Name, node.Machine, node.Rack, cmp.Or(listed.Machine, listed.Name), listed.Rack)
 	}
 	return nil
 }
@@ -121,7 +118,8 @@ func (d *draft) updateNode(node *protocol.Node, request *protocol.RegisterNodeRe
 		node = &protocol.Node{Id: uint32(len(d.Nodes) + 1), Name: listed.Name, Role: listed.Role}
 		d.Nodes = append(d.Nodes, node)
 	}
-	node.Address, node.Machine, node.Rack = listed.Address, cmp.Or(listed.Machine, listed.Name), listed.Rack
+	node.Address = listed.Address
+	d.setLabels(node, listed)
 	node.StoreId, node.StartId, node.IsDown = listed.StoreId, request.StartId, false
 	node.Revision = listed.Revision
 	if node.State == stateLost {
@@ -138,8 +136,10 @@ func (d *draft) updateDisks(node *protocol.Node, listedDisks []*protocol.Disk) {
 		}
 		// A missing disk may return. Only another store at its path shows that it was replaced.
 		disk.IsOffline = true
-		if slices.ContainsFunc(listedDisks, func(listed *protocol.Disk) bool { return listed.Path == disk.Path && listed.StoreId != 0 }) {
-			disk.State = stateDraining
+		isAtItsPath := func(listed *protocol.Disk) bool { return listed.Path == disk.Path && listed.StoreId != 0 }
+		if isInService(disk.State) && slices.ContainsFunc(listedDisks, isAtItsPath) {
+			disk.State = stateLost
+			disk.IsReplaced = true
 		}
 	}
 	for _, listed := range listedDisks {
@@ -147,6 +147,10 @@ func (d *draft) updateDisks(node *protocol.Node, listedDisks []*protocol.Disk) {
 			continue
 		}
 		disk := findStore(disks, listed.StoreId)
+		if disk.NeedsNewID() {
+			disk.StoreId = 0
+			disk = nil
+		}
 		if disk == nil {
 			disk = &protocol.Disk{Id: uint32(len(d.Disks) + 1), NodeId: node.Id, StoreId: listed.StoreId, State: node.State}
 			d.Disks = append(d.Disks, disk)
@@ -156,6 +160,7 @@ func (d *draft) updateDisks(node *protocol.Node, listedDisks []*protocol.Disk) {
 		disk.OpenCount++
 		if disk.State == stateLost && !disk.IsOffline {
 			disk.State = stateActive
+			disk.IsReplaced = false
 		}
 	}
 }

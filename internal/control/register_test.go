@@ -53,7 +53,7 @@ func TestDelayedRegistrationOfEarlierProcessIsIgnored(t *testing.T) {
 	}
 }
 
-func TestOnlyAnotherStoreAtTheSamePathDrainsADisk(t *testing.T) {
+func TestOnlyAnotherStoreAtTheSamePathReplacesADisk(t *testing.T) {
 	f := newMapFixture(t)
 	node := newStorageNode(1)
 	requireDisk := func(diskID uint32, expectedState protocol.State, expectedOffline bool) {
@@ -73,11 +73,13 @@ func TestOnlyAnotherStoreAtTheSamePathDrainsADisk(t *testing.T) {
 	require.EqualValues(t, 2, f.Disk(1).OpenCount)
 
 	require.Equal(t, []uint32{2, 3}, f.register(node, newDisk("/a", 12), newDisk("/b", 13)).DiskIds)
-	requireDisk(1, stateDraining, true)
+	requireDisk(1, stateLost, true)
+	require.True(t, f.Disk(1).IsReplaced)
 	requireDisk(3, stateActive, false)
 
 	require.Equal(t, []uint32{2, 3, 1}, f.register(node, newDisk("/a", 12), newDisk("/b", 13), newDisk("/old", 11)).DiskIds)
-	requireDisk(1, stateDraining, false)
+	requireDisk(1, stateActive, false)
+	require.False(t, f.Disk(1).IsReplaced)
 }
 
 func TestRegistrationUpdatesAddress(t *testing.T) {
@@ -89,17 +91,32 @@ func TestRegistrationUpdatesAddress(t *testing.T) {
 	require.Equal(t, "elsewhere:2", f.Node(nodeID).Address)
 }
 
-func TestFailureDomainChangesOnlyWithoutData(t *testing.T) {
+func TestNewFailureDomainNeedsACheckOnlyWithData(t *testing.T) {
 	f := newMapFixture(t)
 	node := newStorageNode(1)
-	f.register(node)
+	nodeID := f.register(node).NodeId
 	node.Rack = "rack-1"
 	f.register(node, newDisk("/a", 11))
+	require.False(t, f.Node(nodeID).IsRelabeling)
+	node.Machine = "other"
+	f.register(node, newDisk("/a", 11))
+	require.True(t, f.Node(nodeID).IsRelabeling)
+}
 
-	for _, moved := range []*protocol.Node{node.CloneVT(), f.Node(1).CloneVT()} {
-		moved.Machine = "other"
-		_, err := f.send(f.newRegistration(moved))
-		require.ErrorContains(t, err, "holds data")
+func TestRegistrationRefusesConfusableLabelsAndAnAddressInUse(t *testing.T) {
+	f := newMapFixture(t)
+	first := newStorageNode(1)
+	first.Rack = "rack-1"
+	f.register(first)
+	for expected, change := range map[string]func(*protocol.Node){
+		`rack "Rack-1", which differ`:        func(node *protocol.Node) { node.Rack = "Rack-1" },
+		`machine "storage-1 ", which differ`: func(node *protocol.Node) { node.Machine = "storage-1 " },
+		`of node "storage-1", which is up`:   func(node *protocol.Node) { node.Address = first.Address },
+	} {
+		second := newStorageNode(2)
+		change(second)
+		_, err := f.send(f.newRegistration(second))
+		require.ErrorContains(t, err, expected)
 	}
 }
 

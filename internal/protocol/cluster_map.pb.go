@@ -443,7 +443,11 @@ type Node struct {
 	// RegisterNodeRequest.start_id of the latest registration.
 	StartId uint64 `protobuf:"fixed64,11,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
 	// LatestRevision of the node's binary.
-	Revision      uint32 `protobuf:"varint,12,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint32 `protobuf:"varint,12,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Storage servers: the epoch of the latest change of machine or rack.
+	RelabelEpoch uint64 `protobuf:"varint,13,opt,name=relabel_epoch,json=relabelEpoch,proto3" json:"relabel_epoch,omitempty"`
+	// A shard may still have stripes that this change made violate the placement rule.
+	IsRelabeling  bool `protobuf:"varint,14,opt,name=is_relabeling,json=isRelabeling,proto3" json:"is_relabeling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +566,20 @@ func (x *Node) GetRevision() uint32 {
 	return 0
 }
 
+func (x *Node) GetRelabelEpoch() uint64 {
+	if x != nil {
+		return x.RelabelEpoch
+	}
+	return 0
+}
+
+func (x *Node) GetIsRelabeling() bool {
+	if x != nil {
+		return x.IsRelabeling
+	}
+	return false
+}
+
 type Disk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -579,7 +597,10 @@ type Disk struct {
 	FreeBytes     uint64 `protobuf:"varint,9,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	StoredBytes   uint64 `protobuf:"varint,10,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// Grows each time the disk is opened. The shards then audit it, since it may have been rolled back.
-	OpenCount     uint64 `protobuf:"varint,11,opt,name=open_count,json=openCount,proto3" json:"open_count,omitempty"`
+	OpenCount uint64 `protobuf:"varint,11,opt,name=open_count,json=openCount,proto3" json:"open_count,omitempty"`
+	// Its node has registered another store at its path. That may be a mistake, such as a missing mount, so
+	// the disk is active again if it returns. If it has been removed by then, its store gets a new disk ID.
+	IsReplaced    bool `protobuf:"varint,12,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,6 +710,13 @@ func (x *Disk) GetOpenCount() uint64 {
 		return x.OpenCount
 	}
 	return 0
+}
+
+func (x *Disk) GetIsReplaced() bool {
+	if x != nil {
+		return x.IsReplaced
+	}
+	return false
 }
 
 // Group is the placement of a shard, or of the control group.
@@ -1341,7 +1369,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x12min_fragment_bytes\x18\r \x01(\rR\x10minFragmentBytes\x125\n" +
 	"\x17repair_bytes_per_second\x18\x0e \x01(\x04R\x14repairBytesPerSecond\x123\n" +
 	"\x16scrub_bytes_per_second\x18\x0f \x01(\x04R\x13scrubBytesPerSecond\x12\x1a\n" +
-	"\brevision\x18\x10 \x01(\rR\brevision\"\xbc\x02\n" +
+	"\brevision\x18\x10 \x01(\rR\brevision\"\x86\x03\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -1355,7 +1383,9 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\bstore_id\x18\n" +
 	" \x01(\x06R\astoreId\x12\x19\n" +
 	"\bstart_id\x18\v \x01(\x06R\astartId\x12\x1a\n" +
-	"\brevision\x18\f \x01(\rR\brevision\"\xc1\x02\n" +
+	"\brevision\x18\f \x01(\rR\brevision\x12#\n" +
+	"\rrelabel_epoch\x18\r \x01(\x04R\frelabelEpoch\x12#\n" +
+	"\ris_relabeling\x18\x0e \x01(\bR\fisRelabeling\"\xe2\x02\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x17\n" +
@@ -1371,7 +1401,9 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\fstored_bytes\x18\n" +
 	" \x01(\x04R\vstoredBytes\x12\x1d\n" +
 	"\n" +
-	"open_count\x18\v \x01(\x04R\topenCount\"\xc3\x01\n" +
+	"open_count\x18\v \x01(\x04R\topenCount\x12\x1f\n" +
+	"\vis_replaced\x18\f \x01(\bR\n" +
+	"isReplaced\"\xc3\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12,\n" +

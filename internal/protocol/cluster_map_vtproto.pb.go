@@ -125,6 +125,8 @@ func (m *Node) CloneVT() *Node {
 	r.StoreId = m.StoreId
 	r.StartId = m.StartId
 	r.Revision = m.Revision
+	r.RelabelEpoch = m.RelabelEpoch
+	r.IsRelabeling = m.IsRelabeling
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -152,6 +154,7 @@ func (m *Disk) CloneVT() *Disk {
 	r.FreeBytes = m.FreeBytes
 	r.StoredBytes = m.StoredBytes
 	r.OpenCount = m.OpenCount
+	r.IsReplaced = m.IsReplaced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -567,6 +570,12 @@ func (this *Node) EqualVT(that *Node) bool {
 	if this.Revision != that.Revision {
 		return false
 	}
+	if this.RelabelEpoch != that.RelabelEpoch {
+		return false
+	}
+	if this.IsRelabeling != that.IsRelabeling {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -614,6 +623,9 @@ func (this *Disk) EqualVT(that *Disk) bool {
 		return false
 	}
 	if this.OpenCount != that.OpenCount {
+		return false
+	}
+	if this.IsReplaced != that.IsReplaced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1165,6 +1177,21 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRelabeling {
+		i--
+		if m.IsRelabeling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.RelabelEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelabelEpoch))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
 		i--
@@ -1272,6 +1299,16 @@ func (m *Disk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReplaced {
+		i--
+		if m.IsReplaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.OpenCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenCount))
@@ -2040,6 +2077,12 @@ func (m *Node) SizeVT() (n int) {
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
+	if m.RelabelEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelabelEpoch))
+	}
+	if m.IsRelabeling {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2083,6 +2126,9 @@ func (m *Disk) SizeVT() (n int) {
 	}
 	if m.OpenCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpenCount))
+	}
+	if m.IsReplaced {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3266,6 +3312,45 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelabelEpoch", wireType)
+			}
+			m.RelabelEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelabelEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRelabeling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRelabeling = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3531,6 +3616,26 @@ func (m *Disk) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReplaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReplaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,13 +5,8 @@ import (
 	"unicode"
 )
 
-// AreLabelsConfusable reports whether two different node names, machines or racks probably mean the same:
+// FoldLabel returns the form that node names, machines or racks share if they probably mean the same:
 // they differ only in case, in invisible or surrounding characters, or in their kind of separator.
-func AreLabelsConfusable(label, other string) bool {
-	return label != other && FoldLabel(label) == FoldLabel(other)
-}
-
-// FoldLabel returns the form that confusable labels share.
 func FoldLabel(label string) string {
 	visible := strings.Map(func(character rune) rune {
 		if unicode.Is(unicode.Cf, character) {

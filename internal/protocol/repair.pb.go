@@ -177,9 +177,11 @@ type RepairReport struct {
 	// View.HashUnreachableDisks of the map that the stripes were counted with. 0 from a server of revision 0.
 	UnreachableDisksHash uint64 `protobuf:"fixed64,7,opt,name=unreachable_disks_hash,json=unreachableDisksHash,proto3" json:"unreachable_disks_hash,omitempty"`
 	// After a recovery: stripes lack fragments, and the reachable disks have not all been searched for them.
-	IsSearching   bool `protobuf:"varint,8,opt,name=is_searching,json=isSearching,proto3" json:"is_searching,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSearching bool `protobuf:"varint,8,opt,name=is_searching,json=isSearching,proto3" json:"is_searching,omitempty"`
+	// Every stripe obeys the placement rule under the labels of this map epoch. Set only while a node is relabeling.
+	PlacementEpoch uint64 `protobuf:"varint,9,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RepairReport) Reset() {
@@ -268,6 +270,13 @@ func (x *RepairReport) GetIsSearching() bool {
 	return false
 }
 
+func (x *RepairReport) GetPlacementEpoch() uint64 {
+	if x != nil {
+		return x.PlacementEpoch
+	}
+	return 0
+}
+
 var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
@@ -283,7 +292,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x15degraded_stripe_count\x18\x02 \x01(\x04R\x13degradedStripeCount\x126\n" +
 	"\x17unreadable_object_count\x18\x03 \x01(\x04R\x15unreadableObjectCount\x12-\n" +
 	"\x12unreadable_objects\x18\x04 \x03(\tR\x11unreadableObjects\x12\x16\n" +
-	"\x06cursor\x18\x05 \x01(\fR\x06cursor\"\x8c\x03\n" +
+	"\x06cursor\x18\x05 \x01(\fR\x06cursor\"\xb5\x03\n" +
 	"\fRepairReport\x122\n" +
 	"\x15degraded_stripe_count\x18\x01 \x01(\x04R\x13degradedStripeCount\x126\n" +
 	"\x17unreadable_stripe_count\x18\x02 \x01(\x04R\x15unreadableStripeCount\x126\n" +
@@ -292,7 +301,8 @@ const file_repair_proto_rawDesc = "" +
 	"\x10drained_disk_ids\x18\x05 \x03(\rR\x0edrainedDiskIds\x12.\n" +
 	"\x13is_count_incomplete\x18\x06 \x01(\bR\x11isCountIncomplete\x124\n" +
 	"\x16unreachable_disks_hash\x18\a \x01(\x06R\x14unreachableDisksHash\x12!\n" +
-	"\fis_searching\x18\b \x01(\bR\visSearchingB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\fis_searching\x18\b \x01(\bR\visSearching\x12'\n" +
+	"\x0fplacement_epoch\x18\t \x01(\x04R\x0eplacementEpochB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_repair_proto_rawDescOnce sync.Once

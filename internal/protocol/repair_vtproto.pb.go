@@ -84,6 +84,7 @@ func (m *RepairReport) CloneVT() *RepairReport {
 	r.IsCountIncomplete = m.IsCountIncomplete
 	r.UnreachableDisksHash = m.UnreachableDisksHash
 	r.IsSearching = m.IsSearching
+	r.PlacementEpoch = m.PlacementEpoch
 	if rhs := m.DrainedDiskIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -196,6 +197,9 @@ func (this *RepairReport) EqualVT(that *RepairReport) bool {
 		return false
 	}
 	if this.IsSearching != that.IsSearching {
+		return false
+	}
+	if this.PlacementEpoch != that.PlacementEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -357,6 +361,11 @@ func (m *RepairReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PlacementEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlacementEpoch))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsSearching {
 		i--
 		if m.IsSearching {
@@ -508,6 +517,9 @@ func (m *RepairReport) SizeVT() (n int) {
 	}
 	if m.IsSearching {
 		n += 2
+	}
+	if m.PlacementEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PlacementEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1042,6 +1054,25 @@ func (m *RepairReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSearching = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlacementEpoch", wireType)
+			}
+			m.PlacementEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlacementEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

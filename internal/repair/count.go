@@ -27,6 +27,7 @@ type stripeSummary struct {
 	suspectDisks    diskSet
 	// hasUnansweredDisk means that a suspect disk did not say which fragments it has.
 	hasUnansweredDisk bool
+	hasExcessFragment bool
 	readTime          time.Duration
 }
 
@@ -76,12 +77,16 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 		report.DrainedDiskIds = drainedDiskIDs
 		report.IsCountIncomplete = l.isCountStale || summary.hasUnansweredDisk
 		report.UnreachableDisksHash = topology.view.HashUnreachableDisks()
+		if !summary.hasExcessFragment {
+			report.PlacementEpoch = topology.relabelEpoch
+		}
 	})
 	l.scheduleRound(summary, topology.view.Epoch())
 
 	// A lost disk is not fenced, so even after a clean count a late commit may name it.
 	delay := topology.view.Settings().RepairDelay()
-	if summary.degradedCount > 0 || len(summary.suspectDisks) > 0 || len(drainedDiskIDs) < len(drainingDiskIDs) {
+	hasMoves := summary.hasExcessFragment || len(drainedDiskIDs) < len(drainingDiskIDs)
+	if summary.degradedCount > 0 || len(summary.suspectDisks) > 0 || hasMoves {
 		delay = topology.getRetryInterval()
 	}
 	return max(delay, idleTimePerScan*summary.readTime), nil
@@ -102,7 +107,8 @@ func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDi
 			fence.RemovedDiskIds = append(fence.RemovedDiskIds, disk.Id)
 		}
 	}
-	if fence.SizeVT() == 0 {
+	// After a change of labels, an empty fence puts the scan behind the commits that passed under the earlier ones.
+	if fence.SizeVT() == 0 && topology.relabelEpoch == 0 {
 		return drainingDiskIDs, nil
 	}
 	command := &protocol.Command{Operation: &protocol.Command_FenceDisks{FenceDisks: fence}}
@@ -113,7 +119,7 @@ func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDi
 func (l *leader) summarizeStripes(ctx context.Context, topology *topology) (*stripeSummary, error) {
 	summary := &stripeSummary{priorities: map[int]bool{}, referencedDisks: diskSet{}, suspectDisks: diskSet{}}
 	scope := checkScope{disks: l.takeReachableDisks(l.suspectDisks)}
-	if len(scope.disks) == 0 && !topology.hasUnhealthyDisk {
+	if len(scope.disks) == 0 && !topology.hasUnhealthyDisk && topology.relabelEpoch == 0 {
 		return summary, nil
 	}
 	var err error
@@ -167,6 +173,7 @@ func (s *stripeSummary) addStripe(health stripeHealth, record shard.StripeRecord
 		}
 	}
 	s.addHealth(health)
+	s.hasExcessFragment = s.hasExcessFragment || health.excess != 0
 	if health.isReadable() && health.misplaced != 0 {
 		s.priorities[health.computePriority()] = true
 	}

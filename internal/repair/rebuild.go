@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/async"
+	"github.com/curlew-genomics/cpstore/internal/placement"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/shard"
@@ -43,6 +44,8 @@ type stripeHealth struct {
 	inspection
 	// unavailable fragments cannot be read now; misplaced ones need a new location.
 	unavailable, misplaced fragmentSet
+	// excess fragments are misplaced because their machine or rack holds too many.
+	excess fragmentSet
 }
 
 func (t *topology) evaluateStripe(inspected inspection) stripeHealth {
@@ -56,7 +59,25 @@ func (t *topology) evaluateStripe(inspected inspection) stripeHealth {
 			health.misplaced |= 1 << fragmentIndex
 		}
 	}
+	if t.relabelEpoch > 0 {
+		health.excess = t.findExcessFragments(inspected.stripe)
+		health.misplaced |= health.excess
+	}
 	return health
+}
+
+// findExcessFragments returns the fragments without which the stripe obeys the placement rule.
+func (t *topology) findExcessFragments(stripe *protocol.Stripe) (excess fragmentSet) {
+	var keptDiskIDs []uint32
+	for fragmentIndex, diskID := range stripe.DiskIds {
+		keptDiskIDs = append(keptDiskIDs, diskID)
+		violation := placement.ValidateStripe(t.view, keptDiskIDs)
+		if protocol.GetCode(violation) == protocol.Code_INVALID_ARGUMENT {
+			excess |= 1 << fragmentIndex
+			keptDiskIDs = keptDiskIDs[:len(keptDiskIDs)-1]
+		}
+	}
+	return excess
 }
 
 func (h stripeHealth) isReadable() bool { return h.countSpareFragments(h.unavailable) >= 0 }

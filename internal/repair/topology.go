@@ -33,7 +33,9 @@ type topology struct {
 	picker *placement.Picker
 	health map[uint32]diskHealth
 	// hasUnhealthyDisk ignores removed disks, which no stripe references.
-	hasUnhealthyDisk    bool
+	hasUnhealthyDisk bool
+	// relabelEpoch is the latest change of a failure domain that stripes may not yet obey, or 0.
+	relabelEpoch        uint64
 	metadataServerCount int
 	rebuildWeight       int64
 }
@@ -50,6 +52,9 @@ func newTopology(view *clustermap.View) *topology {
 	for _, node := range view.Nodes() {
 		if node.State == protocol.State_STATE_ACTIVE {
 			serverCounts[node.Role]++
+		}
+		if node.IsRelabeling {
+			t.relabelEpoch = max(t.relabelEpoch, node.RelabelEpoch)
 		}
 	}
 	t.metadataServerCount = max(serverCounts[protocol.Role_ROLE_METADATA], 1)
@@ -69,7 +74,7 @@ func (t *topology) getRetryInterval() time.Duration {
 
 // topologyChange is the part of a map change that concerns repair.
 type topologyChange struct {
-	// hasHealthChanged includes the addition of a disk.
+	// hasHealthChanged includes the addition of a disk and the change of a failure domain.
 	hasHealthChanged bool
 	// isCountObsolete means that a disk must newly be evacuated, or that every disk has returned. Other changes
 	// let a count in progress finish, since a flapping server would otherwise prevent every repair.
@@ -79,6 +84,7 @@ type topologyChange struct {
 
 func compareTopologies(previous, current *topology) (change topologyChange) {
 	change.isCountObsolete = previous.hasUnhealthyDisk && !current.hasUnhealthyDisk
+	change.hasHealthChanged = current.relabelEpoch > previous.relabelEpoch
 	for _, disk := range current.view.Disks() {
 		previousDisk, previousHealth, health := previous.view.Disk(disk.Id), previous.health[disk.Id], current.health[disk.Id]
 		change.hasHealthChanged = change.hasHealthChanged || previousDisk == nil || health != previousHealth

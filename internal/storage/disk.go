@@ -91,11 +91,14 @@ func (d *disk) findRecord(view *clustermap.View) *protocol.Disk {
 }
 
 // waitForRecord returns the map once it lists the disk. It returns a nil record
-// when ctx ends or the disk has been removed.
+// when ctx ends or the disk has been removed for good.
 func (d *disk) waitForRecord(ctx context.Context) (*clustermap.View, *protocol.Disk) {
 	for minEpoch := uint64(1); ; {
 		view, err := d.options.Router.WaitForView(ctx, minEpoch)
 		record := d.findRecord(view)
+		if record.NeedsNewID() {
+			record = nil
+		}
 		switch {
 		case ctx.Err() != nil || record.GetState() == protocol.State_STATE_REMOVED:
 			return nil, nil

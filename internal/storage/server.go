@@ -155,7 +155,7 @@ func (s *Server) register(ctx context.Context) {
 		s.isRefused.Store(err != nil)
 		if err == nil {
 			s.startHeartbeats(response)
-			err = s.waitForRecovery(ctx, response.Epoch)
+			err = s.waitUntilUnregistered(ctx, response.Epoch)
 		}
 		if err == nil {
 			continue
@@ -169,13 +169,15 @@ func (s *Server) register(ctx context.Context) {
 	}
 }
 
-// waitForRecovery returns nil once the map's epoch jumps as it does in a recovery, or the error of ctx.
-func (s *Server) waitForRecovery(ctx context.Context, knownEpoch uint64) error {
+// waitUntilUnregistered returns nil once the map's epoch jumps as it does in a recovery, or a disk needs a new ID.
+// Otherwise it returns the error of ctx.
+func (s *Server) waitUntilUnregistered(ctx context.Context, knownEpoch uint64) error {
 	mapChanges, unsubscribe := s.options.Router.Subscribe()
 	defer unsubscribe()
 	for {
 		view := s.options.Router.View()
-		if view.MayBeRecoveredSince(knownEpoch) {
+		needsNewID := slices.ContainsFunc(s.disks, func(d *disk) bool { return d.findRecord(view).NeedsNewID() })
+		if needsNewID || view.MayBeRecoveredSince(knownEpoch) {
 			return nil
 		}
 		knownEpoch = view.Epoch()

@@ -1,0 +1,70 @@
+package control
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+func getMachine(node *protocol.Node) string { return cmp.Or(node.GetMachine(), node.GetName()) }
+
+// checkLabels refuses a new spelling of another node's name, machine or rack. registered is nil for a new node.
+func (d *draft) checkLabels(registered, listed *protocol.Node) error {
+	getters := map[string]func(*protocol.Node) string{
+		"name": (*protocol.Node).GetName, "machine": getMachine, "rack": (*protocol.Node).GetRack,
+	}
+	for kind, getLabel := range getters {
+		label := getLabel(listed)
+		isInUse := d.findLiveNode(func(other *protocol.Node) bool { return getLabel(other) == label }) != nil
+		similar := d.findLiveNode(func(other *protocol.Node) bool {
+			return !isInUse && other != registered && protocol.FoldLabel(label) == protocol.FoldLabel(getLabel(other))
+		})
+		if similar != nil {
+			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+				"node %q has %s %q and node %q has %s %q, which differ only in case, spacing or separators",
+				similar.Name, kind, getLabel(similar), listed.Name, kind, label)
+		}
+	}
+	return nil
+}
+
+// checkStorageAddress refuses to give a storage server the address of a node that is up. The server retries.
+func (d *draft) checkStorageAddress(registered, listed *protocol.Node) error {
+	if listed.Role != protocol.Role_ROLE_STORAGE || listed.Address == registered.GetAddress() {
+		return nil
+	}
+	owner := d.findLiveNode(func(other *protocol.Node) bool { return other.Address == listed.Address && !other.IsDown })
+	if owner != nil {
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"node %q has the address %s of node %q, which is up", listed.Name, listed.Address, owner.Name)
+	}
+	return nil
+}
+
+// findLiveNode returns the first node that matches and is not removed, or nil.
+func (d *draft) findLiveNode(match func(*protocol.Node) bool) *protocol.Node {
+	return findRecord(d.Nodes, func(node *protocol.Node) bool { return node.State != stateRemoved && match(node) })
+}
+
+// setLabels has the shards check their stripes if the failure domains of a storage server with disks change.
+// Replicas need no such request: the balancer compares them with the labels at every step.
+func (d *draft) setLabels(node, listed *protocol.Node) {
+	hasChanged := node.Machine != getMachine(listed) || node.Rack != listed.Rack
+	if hasChanged && node.Role == protocol.Role_ROLE_STORAGE && d.holdsData(node.Id) {
+		node.RelabelEpoch = d.Epoch
+		node.IsRelabeling = true
+	}
+	node.Machine = getMachine(listed)
+	node.Rack = listed.Rack
+}
+
+func (d *draft) finishRelabeling(reports map[uint32]*protocol.GroupReport) {
+	placementEpoch := uint64(math.MaxUint64)
+	for shardID := range d.Settings.ShardCount {
+		placementEpoch = min(placementEpoch, reports[shardID].GetRepair().GetPlacementEpoch())
+	}
+	for _, node := range d.Nodes {
+		node.IsRelabeling = node.IsRelabeling && placementEpoch < node.RelabelEpoch
+	}
+}

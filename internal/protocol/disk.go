@@ -1,0 +1,5 @@
+package protocol
+
+// NeedsNewID reports whether the disk was removed only because another store had taken its path.
+// If its store returns, it registers as a new disk. d may be nil.
+func (d *Disk) NeedsNewID() bool { return d.GetIsReplaced() && d.State == State_STATE_REMOVED }

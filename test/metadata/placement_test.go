@@ -1,0 +1,101 @@
+package metadata_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/simcluster"
+)
+
+func (f *fixture) requireHealthWithin(timeout time.Duration) {
+	f.t.Helper()
+	_, err := admin.WaitUntilHealthy(f.newContext(timeout), f.router)
+	require.NoError(f.t, err)
+}
+
+// Storage servers start once without their data_directory mounted, and later again with it.
+func TestWritesResumeAfterDataDirectoriesAreMountedAgain(t *testing.T) {
+	for _, absence := range []struct {
+		serverCount int
+		duration    time.Duration
+	}{{3, 10 * time.Second}, {3, 20 * time.Minute}, {2, 10*time.Minute + 5*time.Second}, {2, 20 * time.Minute}} {
+		t.Run(fmt.Sprint(absence.serverCount, " servers for ", absence.duration), func(t *testing.T) {
+			runSimulation(t, func(options *simcluster.Options) { options.StorageCount = 8 }, func(t *testing.T, f *fixture) {
+				f.putFullStripes("before-", 20)
+				mounted := map[*simcluster.Node]*filesystem.Memory{}
+				for _, storage := range f.ListNodes(config.RoleStorage)[:absence.serverCount] {
+					require.NoError(t, storage.Shutdown())
+					mounted[storage] = storage.GetFileSystem()
+					storage.ReplaceDisk(filesystem.NewMemory())
+					f.startNodes(storage)
+				}
+				time.Sleep(absence.duration)
+				for storage, fileSystem := range mounted {
+					storage.ReplaceDisk(fileSystem)
+					f.startNodes(storage)
+				}
+				time.Sleep(30 * time.Second)
+				f.requireHealthWithin(10 * time.Minute)
+
+				// The remaining six servers include the remounted ones.
+				f.GetNode("storage-7").Kill()
+				f.GetNode("storage-8").Kill()
+				f.putFullStripes("after-", 5)
+				f.requireContents()
+			})
+		})
+	}
+}
+
+func TestSwappedMetadataDirectoriesLoseNothing(t *testing.T) {
+	runSimulation(t, nil, func(_ *testing.T, f *fixture) {
+		f.putFullStripes("key-", 20)
+		first, second := f.GetNode("metadata-1"), f.GetNode("metadata-2")
+		for range 2 {
+			first.Kill()
+			second.Kill()
+			firstFileSystem := first.GetFileSystem()
+			first.ReplaceDisk(second.GetFileSystem())
+			second.ReplaceDisk(firstFileSystem)
+			f.startNodes(first, second)
+			time.Sleep(12 * time.Minute)
+		}
+		f.requireContents()
+		f.requireHealthWithin(time.Hour)
+	})
+}
+
+// storage-9 is in rack-1 with two others, but has the label of a rack of its own.
+func TestCorrectedRackSurvivesItsLoss(t *testing.T) {
+	racks := map[string]string{
+		"storage-1": "rack-1", "storage-2": "rack-1", "storage-3": "rack-2", "storage-4": "rack-2",
+		"storage-5": "rack-3", "storage-6": "rack-3", "storage-7": "rack-4", "storage-8": "rack-4", "storage-9": "rakc-1",
+	}
+	configure := func(options *simcluster.Options) {
+		options.StorageCount = len(racks)
+		options.Settings.MaxFragmentsPerRack = 2
+		options.ConfigureServer = func(server *config.Server) { server.Rack = racks[server.Name] }
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.putFullStripes("key-", 60)
+		mislabeled := f.GetNode("storage-9")
+		for _, step := range []struct{ configured, expected string }{{"Rack-1 ", "rakc-1"}, {"rack-1", "rack-1"}} {
+			mislabeled.Kill()
+			mislabeled.Config.Rack = step.configured
+			f.startNodes(mislabeled)
+			time.Sleep(time.Second)
+			require.Equal(t, step.expected, f.refreshView().NodeByName("storage-9").Rack)
+		}
+		f.requireHealthWithin(time.Minute)
+		for _, name := range []string{"storage-1", "storage-2", "storage-9"} {
+			f.GetNode(name).Kill()
+		}
+		f.requireContents()
+	})
+}
