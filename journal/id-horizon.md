@@ -14,7 +14,7 @@ reasoning; only the last was built.
 | The minimum of all ticks' clocks | One leader in 1970 stops expiry for good |
 | Jump to the oldest recorded ID | A few IDs with ancient timestamps hold it back, one period each |
 
-## Decision
+## The decision of v0.1.0
 
 Two values. A clock estimate can move back, so it may follow a leader at once; it only causes refusals that mean
 "unknown". The horizon follows the estimate, but waits one retention period after the estimate was set or jumped, and
@@ -26,7 +26,44 @@ threshold that moves back cannot promise.
 `TestShardRecoversFromWrongLeaderClock` covers ten years ahead, ten years behind and 1970, from the first tick and
 later, for three retention periods each. It fails when the bound by the newest ID is removed.
 
+## Why that was wrong
+
+We assumed that a horizon in the future needs two wrong clocks, a leader's and a client's. But the leader issues
+repair attempts, so it supplies the second one itself, and a leader stays for days. Three simulations, each with
+one wrong metadata clock, failed:
+
+| Clock | Result |
+|---|---|
+| 61 min behind | The estimate followed it back, and valid IDs were refused as too far ahead |
+| A year ahead for 29 min, with a retention of 20 min and a drain | The shard stayed read-only after the correction |
+| 19 min ahead | An idempotency key's outcome was gone after 150 s, and its retry committed again |
+
+## Decision
+
+| Option | Verdict |
+|---|---|
+| More rules in the shard | It sees one clock, and cannot tell a jump from an outage |
+| The median of a shard's replicas, in Raft messages | No help with one replica, nor for a gateway, which checks signatures and issues IDs |
+| A skewed server gives up leadership | Needs the same comparison, and turns a wrong clock into lost capacity |
+| The median of all machines, in heartbeats | Built. No new request, and every role is covered |
+
+Reading the corrected clock takes about 130 ns on a loaded machine (`BenchmarkClockReadTime`).
+
+Exactly-once must not rest on that vote. A UUIDv8 outcome is therefore keyed by the shard's own estimate, and the horizon
+is derived from the lowest offset between the estimate and shard time during the last retention period. Two running
+minima give that in constant space. Storing shard time in each row and requeueing early expiries was rejected: shard time
+runs slightly slow, so nearly every row would be read and written once more. The minima replace the rate limit and the
+jump rule.
+
+## Repairing a horizon in the future
+
+Any attempt below the horizon may have been judged dead, so lowering it cannot be safe for arbitrary clocks. Leaving it
+keeps a shard read-only for as long as the clock was wrong by. We lower it once, to an hour ahead, which still covers
+every ID of a valid clock, and refuse attempts for an hour. Harm now needs a second clock that is over an hour ahead,
+and a write from it that is delayed for over an hour across the upgrade. Lowering it whenever it is ahead was rejected:
+a majority of clocks that jumps back would then revive forgotten IDs.
+
 ## What remains
 
-Leaders that are all ahead for a whole retention period, together with one recorded ID that is ahead, move the horizon
-into the future. The shard cannot tell that from the passage of time.
+Most machines ahead by more than the retention, for longer than that, move the horizon into the future. The cluster
+cannot tell that from the passage of time.
