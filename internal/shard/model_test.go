@@ -78,6 +78,9 @@ func (m *model) sendCommand(command *protocol.Command, stagedStripes ...*protoco
 func (m *model) deliverCommand(command *protocol.Command) {
 	result := m.apply(command)
 	require.NotEqual(m.t, protocol.Code_INVALID_ARGUMENT, result.Error.GetCode(), result.Error.GetMessage())
+	if result.Error.GetCode() == protocol.Code_STALE_MAP {
+		require.True(m.t, m.bucket.GetIsSealing() || m.bucket.GetIsDeleted(), result.Error.Message)
+	}
 	if attach := command.GetAttachAttempt(); attach != nil && result.Error == nil {
 		m.attached[fmt.Sprintf("%x %d", attach.PartId, attach.Stripe.Offset)] = attach.Stripe.AttemptId
 	}

@@ -233,3 +233,35 @@ func TestUploadsOfDeletedBucketAreReclaimed(t *testing.T) {
 		require.Zero(t, countFragments())
 	})
 }
+
+// A shard fails at each point of an empty bucket's deletion, also after the other shards are sealed.
+func TestFailedBucketDeletionReleasesItsSeals(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.Settings.ReplicaCount = 1 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.Network.SetDefaultDelay(time.Millisecond)
+		survivor := f.GetLeader(protocol.ControlGroupID)
+		victim := f.listOtherMetadataNodes(survivor)[0]
+		key := "key"
+		for f.GetLeader(f.computeShardID(key)) != survivor {
+			key += "x"
+		}
+		delayedPutCount := 0
+		for killDelay := time.Millisecond; ; killDelay += time.Millisecond {
+			time.AfterFunc(killDelay, victim.Kill)
+			if f.store.DeleteBucket(f.newContext(time.Second), bucketName) == nil {
+				break
+			}
+			startTime := time.Now()
+			f.putObject(key, 10)
+			if time.Since(startTime) > time.Second {
+				delayedPutCount++
+			}
+			time.Sleep(10 * time.Second)
+			f.startNodes(victim)
+			time.Sleep(5 * time.Second)
+			_, err := f.store.Delete(t.Context(), bucketName, key, client.DeleteOptions{})
+			require.NoError(t, err)
+		}
+		require.Positive(t, delayedPutCount, "no failure fell between the probes and the seals")
+	})
+}
