@@ -52,6 +52,9 @@ func (c *Clock) ReadConfirmedTime() (now time.Time, isConfirmed bool) {
 	return now, sampleAge < confirmationLifetime
 }
 
+// HasClusterTime reports whether any heartbeat has supplied the cluster's time.
+func (c *Clock) HasClusterTime() bool { return c.sample.Load() != nil }
+
 // recordSample takes the answer to a heartbeat that was sent at sentAt. It ignores an absent or delayed one.
 func (c *Clock) recordSample(clusterUnixMs int64, sentAt time.Time) {
 	receivedAt := time.Now()

@@ -15,7 +15,8 @@ func TestBucketIDsInTheShardsAreNotReusedAfterRecovery(t *testing.T) {
 	}
 	require.Len(t, clusterMap.Buckets, 3)
 	require.Equal(t, "runs", getRecord(clusterMap.Buckets, 1).Name)
-	require.True(t, getRecord(clusterMap.Buckets, 3).EqualVT(&protocol.Bucket{Epoch: 7, Id: 3, Name: "recovered-3", SealGeneration: 7}))
+	expected := &protocol.Bucket{Epoch: 7, Id: 3, Name: "recovered-3", SealGeneration: 7}
+	require.True(t, getRecord(clusterMap.Buckets, 3).EqualVT(expected))
 }
 
 func TestRecoveryDrainsRemovedDisksThatAnOlderShardMayReference(t *testing.T) {

@@ -28,7 +28,7 @@ func (n *Node) startGateway() error {
 	}
 	server := s3.NewServer(s3.NewHandler(s3.Options{
 		Client: store, Router: n.router, Region: gatewayRegion, Domain: n.config.Domain,
-		WallClock: n.clock.ReadTime, Logger: logger, Registerer: n.registry,
+		WallClock: n.clock.ReadTime, HasClusterTime: n.clock.HasClusterTime, Logger: logger, Registerer: n.registry,
 	}), n.tlsConfig, logger)
 	n.closers = append(n.closers, server.Close)
 	n.runInBackground(func() error {

@@ -3,6 +3,7 @@ package s3
 import (
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -24,6 +25,9 @@ func (c *call) authenticate() error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkOwnClock(); err != nil {
+		return err
+	}
 	if c.chunkSigner, err = c.verifier.Verify(c.request, c.query, c.authorization, key.Secret, c.WallClock()); err != nil {
 		return err
 	}
@@ -40,6 +44,24 @@ func (c *call) authenticate() error {
 		}
 	}
 	return nil
+}
+
+// checkOwnClock asks for a retry if a request disagrees with a clock that the cluster has yet to correct,
+// because either side may be wrong. That includes a write through an old presigned URL: it is no evidence
+// that the clock is fit to issue IDs.
+func (c *call) checkOwnClock() error {
+	if (c.HasClusterTime == nil) || c.HasClusterTime() {
+		return nil
+	}
+	now := c.WallClock()
+	isRead := (c.request.Method == http.MethodGet) || (c.request.Method == http.MethodHead)
+	isRecent := now.Sub(c.authorization.SignedAt) <= sigv4.MaxClockSkew
+	if (isRead || isRecent) && (c.authorization.CheckTime(now) == nil) {
+		return nil
+	}
+	return apierror.ServiceUnavailable.Errorf(
+		"the request was signed at %s, and the cluster has not yet confirmed the gateway's time %s",
+		c.authorization.SignedAt.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 }
 
 // findAccessKey returns the unrevoked key that the request names. The node credential is not an access key.

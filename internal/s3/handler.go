@@ -39,10 +39,12 @@ type Options struct {
 	Router *routing.Router
 	Region string
 	// Domain enables virtual-host addressing: the host BUCKET.Domain selects BUCKET.
-	Domain     string
-	WallClock  func() time.Time
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Domain    string
+	WallClock func() time.Time
+	// HasClusterTime, if set, returns false until WallClock has been compared with the cluster's time.
+	HasClusterTime func() bool
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
 }
 
 type gateway struct {

@@ -180,3 +180,18 @@ func TestServersCheckCertificatesAgainstClusterTime(t *testing.T) {
 		require.Zero(t, status.DownNodeCount)
 	})
 }
+
+func TestGatewayWithoutClusterTimeBlamesNoClient(t *testing.T) {
+	runSimulation(t, func(options *simcluster.Options) { options.GatewayCount = 1 }, func(t *testing.T, f *fixture) {
+		time.Sleep(30 * time.Second)
+		gateway := f.GetNode("gateway-1")
+		gateway.Kill()
+		gateway.SetClockOffset(48 * time.Hour)
+		f.Network.Partition([]string{"gateway-1"}, []string{f.GetLeader(protocol.ControlGroupID).Config.Name})
+		f.startNodes(gateway)
+		require.Equal(t, http.StatusServiceUnavailable, f.putThroughGateway("key"))
+		f.Network.Heal()
+		time.Sleep(10 * time.Second)
+		require.Equal(t, http.StatusOK, f.putThroughGateway("key"))
+	})
+}

@@ -72,22 +72,31 @@ func (v *Verifier) checkClaims(request *http.Request, authorization *Authorizati
 	if region := strings.TrimSuffix(authorization.scope[dateLength+1:], scopeSuffix); region != v.region {
 		return apierror.AuthorizationHeaderMalformed.Errorf("the region %.64q is wrong; expecting %q", region, v.region)
 	}
-	age := now.Sub(authorization.SignedAt)
-	switch {
-	case age < -MaxClockSkew, age > MaxClockSkew && !authorization.IsPresigned:
-		return apierror.RequestTimeTooSkewed.Errorf("the request time %s differs from the server time %s by more than %s",
-			authorization.timestamp, now.UTC().Format(timestampLayout), MaxClockSkew)
-	case !authorization.IsPresigned:
-	case authorization.expiresSeconds < 1 || authorization.expiresSeconds > MaxPresignedSeconds:
-		return apierror.AccessDenied.Errorf("X-Amz-Expires is %d, expected 1 to %d", authorization.expiresSeconds, MaxPresignedSeconds)
-	case age > time.Duration(authorization.expiresSeconds)*time.Second:
-		return apierror.AccessDenied.Errorf("the presigned URL has expired")
+	if err := authorization.CheckTime(now); err != nil {
+		return err
 	}
 	for name := range request.Header {
 		// The payload hash is part of the canonical request even when it is not listed.
 		if strings.HasPrefix(name, "X-Amz-") && name != payloadHashHeader && !authorization.signsHeader(name) {
 			return apierror.AccessDenied.Errorf("the header %.128q is not signed", strings.ToLower(name))
 		}
+	}
+	return nil
+}
+
+// CheckTime returns an error unless the signature is valid at now.
+func (a *Authorization) CheckTime(now time.Time) error {
+	switch age := now.Sub(a.SignedAt); {
+	case age < -MaxClockSkew, (age > MaxClockSkew) && !a.IsPresigned:
+		return apierror.RequestTimeTooSkewed.Errorf(
+			"the request time %s differs from the server time %s by more than %s",
+			a.timestamp, now.UTC().Format(timestampLayout), MaxClockSkew)
+	case !a.IsPresigned:
+	case (a.expiresSeconds < 1) || (a.expiresSeconds > MaxPresignedSeconds):
+		return apierror.AccessDenied.Errorf(
+			"X-Amz-Expires is %d, expected 1 to %d", a.expiresSeconds, MaxPresignedSeconds)
+	case age > time.Duration(a.expiresSeconds)*time.Second:
+		return apierror.AccessDenied.Errorf("the presigned URL has expired")
 	}
 	return nil
 }
