@@ -24,6 +24,7 @@ const (
 	exchangeConcurrency = 16
 	// startDelay gives every generator time to learn the common start time.
 	startDelay = time.Second
+	noSlot     = -1
 )
 
 // openBucket has the first generator create the bucket, and the others wait for it.
@@ -74,7 +75,15 @@ func exchangePartitions[Message any](g *generator, partitions []Message) ([]Mess
 	return exchange(g, partitions, g.GeneratorIndex)
 }
 
-// exchange stores each of messages in its slot, and reads one slot of every generator.
+// sendToFirst sends message to the first generator, which returns all messages by index. The others return nil.
+func sendToFirst[Message any](g *generator, message Message) ([]Message, error) {
+	if g.GeneratorIndex == 0 {
+		return exchangeWithAll(g, message)
+	}
+	return exchange(g, []Message{message}, noSlot)
+}
+
+// exchange stores each of messages in its slot, and reads one slot of every generator, unless readSlot is noSlot.
 func exchange[Message any](g *generator, messages []Message, readSlot int) ([]Message, error) {
 	if g.GeneratorCount == 1 {
 		return messages, nil
@@ -90,7 +99,10 @@ func exchange[Message any](g *generator, messages []Message, readSlot int) ([]Me
 	for slot, message := range messages {
 		group.Go(func() error { return sendMessage(ctx, g.stores[0], getKey(g.GeneratorIndex, slot), message) })
 	}
-	received := make([]Message, g.GeneratorCount)
+	var received []Message
+	if readSlot != noSlot {
+		received = make([]Message, g.GeneratorCount)
+	}
 	for sender := range received {
 		group.Go(func() error { return receiveMessage(ctx, g.stores[0], getKey(sender, readSlot), &received[sender]) })
 	}

@@ -17,25 +17,31 @@ type generator struct {
 	// origin anchors the monotonic clock to the wall clock.
 	origin     time.Time
 	roundCount int
+	// reclamationDelay is the time from the start of the load until the store reclaims space.
+	reclamationDelay time.Duration
 
 	// mutex guards workers and the counts and examples in report.
 	mutex   sync.Mutex
 	workers []*worker
-	report  *report
+	report  *Report
 }
 
-// Run performs a benchmark and returns the merged result of all its generators.
+func newGenerator(ctx context.Context, options Options) *generator {
+	return &generator{Options: options, ctx: ctx, origin: time.Now(), report: newReport()}
+}
+
+// Run performs a benchmark. The first generator returns the merged result of all, and the others return nil.
 func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := options.Complete(); err != nil {
 		return nil, err
 	}
-	g := &generator{Options: options, ctx: ctx, origin: time.Now(), report: newReport()}
+	g := newGenerator(ctx, options)
 	defer func() {
 		for _, opened := range g.stores {
 			opened.close()
 		}
 	}()
-	for range g.getShare(g.ClientCount) {
+	for range g.CountOwnClients() {
 		opened, err := g.newStore()
 		if err != nil {
 			return nil, err
@@ -45,6 +51,14 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := g.openBucket(); err != nil {
 		return nil, fmt.Errorf("create bucket %s: %w", g.Bucket, err)
 	}
+	var err error
+	g.reclamationDelay, err = g.queryReclamationDelay()
+	if err != nil {
+		return nil, err
+	}
+	if g.SelectsWarmup {
+		g.Warmup = selectWarmup(g.Duration, g.reclamationDelay)
+	}
 	if err := getWorkloads()[g.Workload].run(g); err != nil {
 		return nil, err
 	}
@@ -52,7 +66,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := errors.Join(g.resolveWrites(), g.checkHistory(), ctx.Err()); err != nil {
 		return nil, err
 	}
-	reports, err := exchangeWithAll(g, g.report)
+	reports, err := sendToFirst(g, g.report)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +76,10 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 			g.announcePhase(fmt.Sprintf("leaving bucket %s: %v", g.Bucket, err))
 		}
 	}
-	return g.summarize(reports), nil
+	if g.GeneratorIndex > 0 {
+		return nil, nil
+	}
+	return Summarize(g.Options, reports), nil
 }
 
 func (g *generator) announcePhase(name string) {
@@ -106,15 +123,6 @@ func (g *generator) reportViolation(err error) {
 	defer g.mutex.Unlock()
 	if g.report.ViolationCount++; g.report.ViolationCount <= maxExampleCount {
 		g.report.Violations = append(g.report.Violations, err.Error())
-	}
-}
-
-// reportError records a failed operation.
-func (g *generator) reportError(err error) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.report.ErrorCount++; g.report.ErrorCount <= maxExampleCount {
-		g.report.Errors = append(g.report.Errors, err.Error())
 	}
 }
 

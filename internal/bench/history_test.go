@@ -94,16 +94,27 @@ func TestMergedReportsEqualOneReport(t *testing.T) {
 		samples = append(samples, sample{kind: kindGet, start: index * 1e6, end: index*1e6 + (index+1)*1e6, byteCount: 1})
 	}
 	summarize := func(parts ...[]sample) *Result {
-		var reports []*report
+		var reports []*Report
 		for _, part := range parts {
-			next := newReport()
-			next.addPhase([][]sample{part}, 0, int64(2*time.Second), cpuUsage{})
-			reports = append(reports, next)
+			measured := phase{End: int64(2 * time.Second)}
+			measured.allocateIntervals()
+			measured.addSamples(part)
+			reports = append(reports, &Report{Phases: []phase{measured}})
 		}
-		return new(generator).summarize(reports)
+		return Summarize(Options{}, reports)
 	}
 	whole := summarize(samples)
-	require.Equal(t, whole, summarize(samples[:10], samples[10:]))
+	split := summarize(samples[:10], samples[100:], samples[10:100])
+	require.Equal(t, 1, split.WorstGeneratorIndex)
+	require.InEpsilon(t, 991, split.WorstGenerator.GetP99Ms, 0.01)
+	require.InEpsilon(t, 100, split.MedianGenerator.GetP99Ms, 0.01)
+	require.InEpsilon(t, 5, split.WorstGenerator.OpsPerSecond, 1e-9)
+	// Only the per-generator fields depend on the split.
+	split.GeneratorCount = 1
+	split.WorstGeneratorIndex = 0
+	split.WorstGenerator = split.Figures
+	split.MedianGenerator = split.Figures
+	require.Equal(t, whole, split)
 	require.InEpsilon(t, 990, whole.GetP99Ms, 0.01)
 	require.InEpsilon(t, 500, whole.OpsPerSecond, 1e-9)
 }

@@ -1,14 +1,11 @@
 package bench
 
 import (
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/curlew-genomics/cpstore/internal/async"
 )
 
 const (
@@ -52,41 +49,72 @@ func (g *generator) measure(warmup, duration time.Duration, run operation) error
 	if err != nil {
 		return err
 	}
-	if err := async.Sleep(g.ctx, time.Duration(start-g.getTime())); err != nil {
-		return err
-	}
-	g.announcePhase("measuring")
-	measuredStart := start + int64(warmup)
-	end := measuredStart + int64(duration)
+	return g.measureFrom(start, warmup, duration, run)
+}
 
-	startUsage := make(chan cpuUsage, 1)
-	timer := time.AfterFunc(time.Duration(measuredStart-g.getTime()), func() { startUsage <- readCPUUsage() })
-	if g.Rate > 0 {
-		g.runOpenLoop(start, measuredStart, end, run)
+// measureFrom runs the load from start, in Unix nanoseconds, and adds the part after the warmup to the report.
+func (g *generator) measureFrom(start int64, warmup, duration time.Duration, run operation) error {
+	g.checkSteadyState(warmup, duration)
+	g.sleepUntil(start)
+	g.announcePhase("measuring")
+	measured := phase{Start: start + int64(warmup)}
+	end := measured.Start + int64(duration)
+
+	getStartUsage := sync.OnceValue(readCPUUsage)
+	timer := time.AfterFunc(time.Duration(measured.Start-g.getTime()), func() { getStartUsage() })
+	defer timer.Stop()
+	closeWindow := func() {
+		startUsage := getStartUsage()
+		measured.CPU = readCPUUsage().subtract(startUsage)
+		measured.End = max(g.getTime(), measured.Start)
+	}
+	var workers []*worker
+	if g.isOpenLoop() {
+		workers = g.runOpenLoop(start, warmup, g.getSchedule(duration), run, func(isExhausted bool) {
+			closeWindow()
+			if !isExhausted {
+				measured.End = end
+			}
+		})
 	} else {
-		g.runClosedLoop(end, run)
+		workers = g.runClosedLoop(end, run)
+		closeWindow()
 	}
-	if !timer.Stop() {
-		g.report.addPhase(g.takeSamples(), measuredStart, g.getTime(), readCPUUsage().subtract(<-startUsage))
+	measured.allocateIntervals()
+	for _, recorded := range workers {
+		operationCount := measured.addSamples(recorded.samples)
+		recorded.samples = nil
+		if !g.isOpenLoop() {
+			measured.CountsByWorker = append(measured.CountsByWorker, operationCount)
+		}
 	}
+	g.report.Phases = append(g.report.Phases, measured)
 	return g.ctx.Err()
 }
 
-func (g *generator) takeSamples() [][]sample {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	var samples [][]sample
-	for _, recorded := range g.workers {
-		samples, recorded.samples = append(samples, recorded.samples), nil
+// sleepUntil returns at deadline, in Unix nanoseconds, or soon after the run is cancelled. It allocates no timer.
+func (g *generator) sleepUntil(deadline int64) {
+	const cancellationPollInterval = 100 * time.Millisecond
+	for g.ctx.Err() == nil {
+		remaining := time.Duration(deadline - g.getTime())
+		if remaining <= 0 {
+			return
+		}
+		time.Sleep(min(remaining, cancellationPollInterval))
 	}
-	return samples
 }
 
-func (g *generator) runClosedLoop(end int64, run operation) {
+// runClosedLoop returns the workers that hold the samples. Each keeps one client, as a user's program would.
+func (g *generator) runClosedLoop(end int64, run operation) []*worker {
 	var group sync.WaitGroup
-	for range g.getShare(g.Concurrency) {
+	workers := make([]*worker, g.getShare(g.Concurrency))
+	for index := range workers {
+		current := g.newWorker()
+		workers[index] = current
+		if (len(g.stores) > 0) && (len(g.stores) <= len(workers)) {
+			current.ownStore = g.stores[index%len(g.stores)]
+		}
 		group.Go(func() {
-			current := g.newWorker()
 			for hasMore := true; hasMore && g.ctx.Err() == nil; {
 				current.intendedStart = g.getTime()
 				hasMore = current.intendedStart < end && run(current)
@@ -94,47 +122,5 @@ func (g *generator) runClosedLoop(end int64, run operation) {
 		})
 	}
 	group.Wait()
-}
-
-// runOpenLoop starts operations at Poisson arrival times. When the concurrency
-// limit delays one, the delay counts toward its latency. The warmup opens the
-// connections, so its backlog is not carried into the measurement.
-func (g *generator) runOpenLoop(start, measuredStart, end int64, run operation) {
-	var group sync.WaitGroup
-	var isExhausted atomic.Bool
-	arrivals := make(chan int64)
-	startWorker := func(firstArrival int64) {
-		current := g.newWorker()
-		for arrival, isOpen := firstArrival, true; isOpen; arrival, isOpen = <-arrivals {
-			if current.intendedStart = arrival; !run(current) {
-				isExhausted.Store(true)
-			}
-		}
-	}
-	meanGap := float64(time.Second) * float64(g.GeneratorCount) / g.Rate
-	unstartedCount := g.getShare(g.Concurrency)
-	for offset := 0.0; start+int64(offset) < end && !isExhausted.Load() && g.ctx.Err() == nil; offset += rand.ExpFloat64() * meanGap {
-		arrival, now := start+int64(offset), g.getTime()
-		if now > end+int64(time.Second) {
-			g.addCount("unsent_count", int64(float64(end-arrival)/meanGap))
-			break
-		}
-		if arrival < measuredStart && now >= measuredStart {
-			offset, arrival = float64(measuredStart-start), measuredStart
-		}
-		time.Sleep(time.Duration(arrival - now))
-		select {
-		case arrivals <- arrival:
-			continue
-		default:
-		}
-		if unstartedCount == 0 {
-			arrivals <- arrival
-			continue
-		}
-		unstartedCount--
-		group.Go(func() { startWorker(arrival) })
-	}
-	close(arrivals)
-	group.Wait()
+	return workers
 }

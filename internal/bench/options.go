@@ -19,14 +19,18 @@ import (
 )
 
 // Options describes one run. Rate and the counts are totals over all generators;
-// a zero Concurrency, KeyCount or Size selects the workload's default.
+// a zero Concurrency, ClientCount, KeyCount or Size selects the workload's default.
 type Options struct {
 	Workload string
 	Duration time.Duration
 	// Warmup is load before the measurement. It is verified but not measured.
 	Warmup time.Duration
-	// Rate is operations per second in an open loop; 0 runs a closed loop.
+	// SelectsWarmup replaces Warmup with a value derived from the cluster's timers.
+	SelectsWarmup bool
+	// Rate is operations per second in an open loop. Without Rate and Schedule, the loop is closed.
 	Rate float64
+	// Schedule, if not empty, replaces Rate and Duration.
+	Schedule Schedule
 	// Concurrency is the workers of a closed loop, or the limit on operations in flight in an open one.
 	Concurrency int
 	// ClientCount is the number of clients, each with its own connections.
@@ -69,21 +73,33 @@ type workload struct {
 	run                   func(*generator) error
 	concurrency, keyCount int
 	size                  config.ByteCount
+	// clientCount and mix, if set, replace defaultClientCount and the mix of peak.
+	clientCount int
+	mix         map[string]int
 }
 
 const (
-	openLoopConcurrency = 8192
-	maxConcurrency      = 1 << 20
+	defaultClientCount = 256
+	maxConcurrency     = 1 << 20
+
+	// These bound the operations in flight in each generator of an open loop. Through S3, each needs a file descriptor.
+	openLoopBytes            = 6 << 30
+	minOpenLoopConcurrency   = 8192
+	maxOpenLoopConcurrency   = 100_000
+	maxS3OpenLoopConcurrency = 16_000
 )
 
 func getWorkloads() map[string]workload {
+	staticMix := map[string]int{"create": 4, "get": 15}
 	return map[string]workload{
-		"peak":       {run: runPeak, concurrency: 256, keyCount: 20_000, size: 64 << 10},
-		"mixed-size": {run: runMixedSize, concurrency: 256, keyCount: 20_000, size: 64 << 10},
-		"large":      {run: runLarge, concurrency: 8, keyCount: 96, size: 64 << 20},
-		"range":      {run: runRange, concurrency: 128, keyCount: 16, size: 64 << 20},
-		"contention": {run: runContention, concurrency: 500, keyCount: 1, size: 1 << 10},
-		"publish":    {run: runPublish, concurrency: 3000, keyCount: 4, size: 64 << 10},
+		"peak":        {run: runPeak, concurrency: 256, keyCount: 20_000, size: 64 << 10},
+		"peak-cold":   {run: runColdPeak, concurrency: 256, keyCount: 200_000, size: 64 << 10},
+		"peak-static": {run: runPeak, concurrency: 256, keyCount: 20_000, size: 64 << 10, mix: staticMix},
+		"mixed-size":  {run: runMixedSize, concurrency: 256, keyCount: 20_000, size: 64 << 10},
+		"large":       {run: runLarge, concurrency: 8, keyCount: 96, size: 64 << 20},
+		"range":       {run: runRange, concurrency: 128, keyCount: 16, size: 64 << 20},
+		"contention":  {run: runContention, concurrency: 500, keyCount: 1, size: 1 << 10, clientCount: 500},
+		"publish":     {run: runPublish, concurrency: 3000, keyCount: 4, size: 64 << 10},
 	}
 }
 
@@ -99,18 +115,14 @@ func (o *Options) Complete() error {
 	if !isKnown {
 		return fmt.Errorf("workload is %q, expected one of %s", o.Workload, strings.Join(ListWorkloads(), ", "))
 	}
-	if o.Rate > 0 && o.Workload != "publish" {
-		selected.concurrency = openLoopConcurrency
-	}
-	o.Concurrency, o.KeyCount, o.Size = cmp.Or(o.Concurrency, selected.concurrency), cmp.Or(o.KeyCount, selected.keyCount), cmp.Or(o.Size, selected.size)
-	o.GeneratorCount = cmp.Or(o.GeneratorCount, 1)
-	o.ClientCount = cmp.Or(o.ClientCount, o.GeneratorCount)
-	if len(o.Mix) == 0 {
-		o.Mix = map[string]int{"put": 4, "get": 15}
-	}
+	o.applyDefaults(selected)
 	switch {
-	case o.Duration <= 0 || o.Warmup < 0 || o.Rate < 0 || o.KeyCount < 1 || o.ClockUncertainty < 0:
-		return errors.New("duration and keys must be positive; warmup, rate and clock-uncertainty must not be negative")
+	case (o.Rate != 0) && !isValidRate(o.Rate):
+		return fmt.Errorf("rate is %g, expected 0 to %.0f", o.Rate, maxRate)
+	case (len(o.Schedule) > 0) && (o.Workload == "large"):
+		return errors.New("workload large has several phases, so it cannot follow a schedule")
+	case o.Duration <= 0 || o.Warmup < 0 || o.KeyCount < 1 || o.ClockUncertainty < 0:
+		return errors.New("duration and keys must be positive; warmup and clock-uncertainty must not be negative")
 	case o.GeneratorIndex < 0 || o.GeneratorIndex >= o.GeneratorCount:
 		return fmt.Errorf("generator-index is %d, expected 0 to %d", o.GeneratorIndex, o.GeneratorCount-1)
 	case min(o.Concurrency, o.ClientCount) < o.GeneratorCount || max(o.Concurrency, o.ClientCount) > maxConcurrency:
@@ -127,6 +139,49 @@ func (o *Options) Complete() error {
 	}
 	return validateMix(o.Mix)
 }
+
+func (o *Options) applyDefaults(selected workload) {
+	o.GeneratorCount = cmp.Or(o.GeneratorCount, 1)
+	o.KeyCount = cmp.Or(o.KeyCount, selected.keyCount)
+	o.Size = cmp.Or(o.Size, selected.size)
+	if o.isOpenLoop() && (o.Workload != "publish") {
+		selected.concurrency = o.computeOpenLoopConcurrency()
+	}
+	o.Concurrency = cmp.Or(o.Concurrency, max(selected.concurrency, o.GeneratorCount))
+	clientCount := min(cmp.Or(selected.clientCount, defaultClientCount), o.Concurrency)
+	o.ClientCount = cmp.Or(o.ClientCount, max(clientCount, o.GeneratorCount))
+	if len(o.Schedule) > 0 {
+		o.Duration = o.Schedule.getDuration()
+	}
+	if len(o.Mix) == 0 {
+		o.Mix = selected.mix
+	}
+	if len(o.Mix) == 0 {
+		o.Mix = map[string]int{"put": 4, "get": 15}
+	}
+}
+
+// computeOpenLoopConcurrency returns a limit that only protects the generators' memory and file descriptors.
+func (o *Options) computeOpenLoopConcurrency() int {
+	limit := int(min(max(openLoopBytes/o.Size, minOpenLoopConcurrency), maxOpenLoopConcurrency))
+	if len(o.S3.Endpoints) > 0 {
+		limit = min(limit, maxS3OpenLoopConcurrency)
+	}
+	return min(limit*o.GeneratorCount, maxConcurrency)
+}
+
+func (o *Options) isOpenLoop() bool { return (o.Rate > 0) || (len(o.Schedule) > 0) }
+
+// getSchedule returns the schedule of an open-loop phase that lasts for duration.
+func (o *Options) getSchedule(duration time.Duration) Schedule {
+	if len(o.Schedule) > 0 {
+		return o.Schedule
+	}
+	return Schedule{{Duration: duration, Rate: o.Rate}}
+}
+
+// CountOwnClients returns the number of clients in this generator.
+func (o *Options) CountOwnClients() int { return o.getShare(o.ClientCount) }
 
 // getShare returns this generator's part of a total.
 func (o *Options) getShare(total int) int {

@@ -24,13 +24,16 @@ const (
 	kindLostPut
 	kindRacerGet
 	kindWake
+	// kindSend is the generator's own delay in an open loop, from the intended to the actual start.
+	kindSend
+	kindRefused
 	kindFailed
 	kindCount
 )
 
 var kindNames = [kindCount]string{
 	"put", "get", "large_put", "large_get", "stat", "list", "delete",
-	"cleanup_delete", "abandoned_put", "lost_put", "racer_get", "wake", "failed",
+	"cleanup_delete", "abandoned_put", "lost_put", "racer_get", "wake", "send", "refused", "failed",
 }
 
 func (k operationKind) isCounted() bool { return k < kindCleanupDelete }
@@ -62,8 +65,10 @@ func (h histogram) getQuantileMs(quantile float64) float64 {
 	return 0
 }
 
-func (h histogram) getCount() (total int64) {
-	for _, count := range h {
+func (h histogram) getCount() int64 { return sumValues(h) }
+
+func sumValues[Key comparable](counts map[Key]int64) (total int64) {
+	for _, count := range counts {
 		total += count
 	}
 	return total
@@ -92,6 +97,14 @@ func (i *interval) merge(other *interval) {
 	}
 }
 
+func mergeIntervals(intervals []*interval) *interval {
+	merged := newInterval()
+	for _, next := range intervals {
+		merged.merge(next)
+	}
+	return merged
+}
+
 func (i *interval) countOperations() (total int64) {
 	for kind := range kindCount {
 		if kind.isCounted() {
@@ -101,51 +114,74 @@ func (i *interval) countOperations() (total int64) {
 	return total
 }
 
-// phase is one measurement. It lasts until its last operation has ended.
+// phase is one measurement. Its window, from Start to End, lasts until a closed
+// loop's last operation has ended, or until the end of an open loop's schedule.
 type phase struct {
 	Start, End int64
 	Seconds    []*interval
-	CPU        cpuUsage
+	// Drain holds the operations that ended after End.
+	Drain *interval
+	CPU   cpuUsage
+	// CountsByWorker holds the number of successful operations of each worker of a closed loop.
+	CountsByWorker []int64
 }
 
-// report is what one generator measured.
-type report struct {
-	Phases                     []phase
-	ErrorCount, ViolationCount int64
-	// Errors and Violations hold the first few.
-	Errors, Violations []string
-	Counts             map[string]int64
-}
-
-func newReport() *report { return &report{Counts: map[string]int64{}} }
-
-// addPhase bins the samples that ended after the warmup.
-func (r *report) addPhase(samplesByWorker [][]sample, start, end int64, usage cpuUsage) {
-	added := phase{Start: start, End: end, CPU: usage, Seconds: make([]*interval, (end-start)/int64(time.Second)+1)}
-	for index := range added.Seconds {
-		added.Seconds[index] = newInterval()
+// allocateIntervals requires that Start and End are set.
+func (p *phase) allocateIntervals() {
+	secondCount := max(1, int(math.Ceil(time.Duration(p.End-p.Start).Seconds())))
+	for range secondCount {
+		p.Seconds = append(p.Seconds, newInterval())
 	}
-	for _, samples := range samplesByWorker {
-		for _, next := range samples {
-			if next.end >= start {
-				second := added.Seconds[min(next.end-start, end-start)/int64(time.Second)]
-				second.Latencies[next.kind].add(time.Duration(next.end - next.start))
-				second.ByteCounts[next.kind] += next.byteCount
-			}
+	p.Drain = newInterval()
+}
+
+// addSamples bins the samples that ended after the warmup, and returns how many of those count as operations.
+func (p *phase) addSamples(samples []sample) (operationCount int64) {
+	for _, next := range samples {
+		if next.end < p.Start {
+			continue
+		}
+		bin := p.Drain
+		if next.end <= p.End {
+			secondIndex := int((next.end - p.Start) / int64(time.Second))
+			bin = p.Seconds[min(secondIndex, len(p.Seconds)-1)]
+		}
+		bin.Latencies[next.kind].add(time.Duration(next.end - next.start))
+		bin.ByteCounts[next.kind] += next.byteCount
+		if next.kind.isCounted() {
+			operationCount++
 		}
 	}
-	r.Phases = append(r.Phases, added)
+	return operationCount
+}
+
+// Report is what one generator measured. Its fields are exported for encoding/gob.
+type Report struct {
+	Phases           []phase
+	Errors, Refusals failureSet
+	ViolationCount   int64
+	// Violations holds the first few.
+	Violations []string
+	Warnings   []string
+	Counts     map[string]int64
+}
+
+func newReport() *Report {
+	return &Report{Errors: newFailureSet(), Refusals: newFailureSet(), Counts: map[string]int64{}}
 }
 
 // merge adds another generator's report. Machine CPU stays that of r's machine.
-func (r *report) merge(other *report) {
+func (r *Report) merge(other *Report) {
 	for index, added := range other.Phases {
 		if index == len(r.Phases) {
-			r.Phases = append(r.Phases, phase{Start: added.Start, CPU: cpuUsage{Machine: added.CPU.Machine}})
+			usage := cpuUsage{Machine: added.CPU.Machine}
+			r.Phases = append(r.Phases, phase{Start: added.Start, Drain: newInterval(), CPU: usage})
 		}
 		merged := &r.Phases[index]
 		merged.End = max(merged.End, added.End)
 		merged.CPU.Process += added.CPU.Process
+		merged.Drain.merge(added.Drain)
+		merged.CountsByWorker = append(merged.CountsByWorker, added.CountsByWorker...)
 		for second, operations := range added.Seconds {
 			if second == len(merged.Seconds) {
 				merged.Seconds = append(merged.Seconds, newInterval())
@@ -153,8 +189,10 @@ func (r *report) merge(other *report) {
 			merged.Seconds[second].merge(operations)
 		}
 	}
-	r.ErrorCount, r.ViolationCount = r.ErrorCount+other.ErrorCount, r.ViolationCount+other.ViolationCount
-	r.Errors, r.Violations = appendExamples(r.Errors, other.Errors), appendExamples(r.Violations, other.Violations)
+	r.Errors.merge(other.Errors)
+	r.Refusals.merge(other.Refusals)
+	r.ViolationCount += other.ViolationCount
+	r.Violations = appendExamples(r.Violations, other.Violations)
 	for name, count := range other.Counts {
 		r.Counts[name] += count
 	}

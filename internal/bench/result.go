@@ -1,32 +1,56 @@
 package bench
 
-import (
-	"math"
-	"time"
-)
-
 // Result is the outcome of a run, merged over its generators.
 type Result struct {
-	Workload       string  `json:"workload"`
-	OpsPerSecond   float64 `json:"ops_per_second"`
-	PutP99Ms       float64 `json:"put_p99_ms"`
-	GetP99Ms       float64 `json:"get_p99_ms"`
-	ErrorCount     int64   `json:"error_count"`
-	ViolationCount int64   `json:"violation_count"`
+	Workload string `json:"workload"`
+	// Figures covers the whole measurement.
+	Figures
+	// The counts include the warmup and the verification. An operation that did not succeed is an error or a refusal.
+	ErrorCount     int64 `json:"error_count"`
+	RefusalCount   int64 `json:"refusal_count"`
+	ViolationCount int64 `json:"violation_count"`
 	// ClientCPUMicroseconds covers the generators. MachineCPUMicroseconds covers
 	// everything that ran on the first generator's machine.
 	ClientCPUMicroseconds  float64 `json:"client_cpu_us_per_op"`
 	MachineCPUMicroseconds float64 `json:"machine_cpu_us_per_op"`
 	StartUnixMs            int64   `json:"start_unix_ms"`
+	DurationSeconds        float64 `json:"duration_seconds"`
+
+	GeneratorCount int `json:"generator_count"`
+	// MedianGenerator and WorstGenerator rank the generators for each figure separately.
+	MedianGenerator Figures `json:"median_generator"`
+	WorstGenerator  Figures `json:"worst_generator"`
+	// WorstGeneratorIndex identifies the generator with the highest get p99.
+	WorstGeneratorIndex int `json:"worst_generator_index"`
+
 	// Operations is keyed by kind.
 	Operations map[string]OperationResult `json:"operations"`
-	Counts     map[string]int64           `json:"counts,omitempty"`
-	Errors     []string                   `json:"errors,omitempty"`
-	Violations []string                   `json:"violations,omitempty"`
-	Timeline   []Second                   `json:"-"`
+	// Steps is set for a schedule of several steps, and Fairness for contention in a closed loop.
+	Steps    []StepResult     `json:"steps,omitempty"`
+	Fairness *Fairness        `json:"fairness,omitempty"`
+	Counts   map[string]int64 `json:"counts,omitempty"`
+	// ErrorsByKind and RefusalsByKind are keyed by OPERATION/CAUSE. Errors and Refusals hold one message per key.
+	ErrorsByKind   map[string]int64 `json:"errors_by_kind,omitempty"`
+	RefusalsByKind map[string]int64 `json:"refusals_by_kind,omitempty"`
+	Errors         []string         `json:"errors,omitempty"`
+	Refusals       []string         `json:"refusals,omitempty"`
+	Violations     []string         `json:"violations,omitempty"`
+	// Warnings lists the reasons why the figures do not describe a steady state.
+	Warnings []string `json:"warnings,omitempty"`
+	Timeline []Second `json:"-"`
 }
 
-// OperationResult describes one kind of operation, over the phases in which it occurred.
+// Figures holds the rate and the latency of successful operations.
+type Figures struct {
+	OpsPerSecond float64 `json:"ops_per_second"`
+	PutP50Ms     float64 `json:"put_p50_ms"`
+	PutP99Ms     float64 `json:"put_p99_ms"`
+	GetP50Ms     float64 `json:"get_p50_ms"`
+	GetP99Ms     float64 `json:"get_p99_ms"`
+}
+
+// OperationResult describes one kind of operation, over the phases in which it occurred. Operations that
+// end after an open loop's window are included in Count and in the latencies, but not in the rates.
 type OperationResult struct {
 	Count        int64   `json:"count"`
 	PerSecond    float64 `json:"per_second"`
@@ -41,71 +65,34 @@ type OperationResult struct {
 
 // Second describes the operations that ended in one second of the measurement.
 type Second struct {
-	Index          int     `json:"second"`
+	Index int `json:"second"`
+	// SentCount is the number of operations that an open loop started in this second.
+	SentCount int64 `json:"sent_count"`
+	// OperationCount is the goodput.
 	OperationCount int64   `json:"operation_count"`
 	FailedCount    int64   `json:"failed_count"`
+	RefusedCount   int64   `json:"refused_count"`
 	PutP99Ms       float64 `json:"put_p99_ms"`
 	GetP99Ms       float64 `json:"get_p99_ms"`
 	MaxMs          float64 `json:"max_ms"`
 }
 
-func (g *generator) summarize(reports []*report) *Result {
-	merged := newReport()
-	for _, next := range reports {
-		merged.merge(next)
-	}
-	result := &Result{
-		Workload: g.Workload, ErrorCount: merged.ErrorCount, ViolationCount: merged.ViolationCount,
-		Errors: merged.Errors, Violations: merged.Violations, Counts: merged.Counts, Operations: map[string]OperationResult{},
-	}
-	total := newInterval()
-	var totalSeconds float64
-	var secondsByKind [kindCount]float64
-	var usage cpuUsage
-	for _, measured := range merged.Phases {
-		phaseTotal, seconds := newInterval(), time.Duration(measured.End-measured.Start).Seconds()
-		for _, second := range measured.Seconds {
-			phaseTotal.merge(second)
-			result.Timeline = append(result.Timeline, summarizeSecond(len(result.Timeline), second))
-		}
-		for kind, latencies := range phaseTotal.Latencies {
-			if len(latencies) > 0 {
-				secondsByKind[kind] += seconds
-			}
-		}
-		total.merge(phaseTotal)
-		totalSeconds += seconds
-		usage = cpuUsage{Process: usage.Process + measured.CPU.Process, Machine: usage.Machine + measured.CPU.Machine}
-		result.StartUnixMs = merged.Phases[0].Start / int64(time.Millisecond)
-	}
-	for kind, latencies := range total.Latencies {
-		if count := latencies.getCount(); count > 0 {
-			result.Operations[kindNames[kind]] = OperationResult{
-				Count: count, PerSecond: divide(float64(count), secondsByKind[kind]), MiBPerSecond: divide(float64(total.ByteCounts[kind])/(1<<20), secondsByKind[kind]),
-				P50Ms: latencies.getQuantileMs(0.5), P99Ms: latencies.getQuantileMs(0.99), P999Ms: latencies.getQuantileMs(0.999), MaxMs: latencies.getQuantileMs(1),
-				Histogram: latencies,
-			}
-		}
-	}
-	operationCount := float64(total.countOperations())
-	result.OpsPerSecond = divide(operationCount, totalSeconds)
-	result.ClientCPUMicroseconds, result.MachineCPUMicroseconds = divide(usage.Process*1e6, operationCount), divide(usage.Machine*1e6, operationCount)
-	result.PutP99Ms, result.GetP99Ms = result.Operations["put"].P99Ms, result.Operations["get"].P99Ms
-	return result
+// StepResult describes the operations that ended during one step of a schedule.
+type StepResult struct {
+	OfferedRate float64 `json:"offered_rate"`
+	Figures
+	FailedCount  int64 `json:"failed_count"`
+	RefusedCount int64 `json:"refused_count"`
 }
 
-func summarizeSecond(index int, second *interval) Second {
-	puts, gets := second.Latencies[kindPut], second.Latencies[kindGet]
-	return Second{
-		Index: index, OperationCount: second.countOperations(), FailedCount: second.Latencies[kindFailed].getCount(),
-		PutP99Ms: puts.getQuantileMs(0.99), GetP99Ms: gets.getQuantileMs(0.99), MaxMs: max(puts.getQuantileMs(1), gets.getQuantileMs(1)),
-	}
-}
-
-// divide rounds to two decimals, and returns 0 for a divisor of 0.
-func divide(dividend, divisor float64) float64 {
-	if divisor == 0 {
-		return 0
-	}
-	return math.Round(100*dividend/divisor) / 100
+// Fairness describes the distribution of successful swaps over the writers.
+type Fairness struct {
+	WriterCount int `json:"writer_count"`
+	// StarvedWriterCount is the number of writers without a successful swap.
+	StarvedWriterCount int   `json:"starved_writer_count"`
+	MinSwapCount       int64 `json:"min_swap_count"`
+	MedianSwapCount    int64 `json:"median_swap_count"`
+	MaxSwapCount       int64 `json:"max_swap_count"`
+	// JainIndex is 1 for equal counts, and 1/WriterCount if one writer made every swap.
+	JainIndex float64 `json:"jain_index"`
 }

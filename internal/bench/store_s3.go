@@ -70,7 +70,8 @@ func (s s3Store) send(ctx context.Context, call s3Request) (current revision, si
 	sendErr := pool.sendRequest(ctx, request, func(response *http.Response) {
 		if response.StatusCode >= http.StatusMultipleChoices {
 			detail, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)) // The status decides.
-			err = fmt.Errorf("%s %s: %w: %s %q", call.method, target.Path, classifyStatus(response.StatusCode), response.Status, detail)
+			cause := classifyResponse(response.StatusCode, string(detail))
+			err = fmt.Errorf("%s %s: %w: %s %q", call.method, target.Path, cause, response.Status, detail)
 			return
 		}
 		current, size = revision{IfETag: response.Header.Get("ETag")}, response.ContentLength
@@ -84,8 +85,11 @@ func (s s3Store) send(ctx context.Context, call s3Request) (current revision, si
 	return current, size, err
 }
 
-func classifyStatus(statusCode int) error {
+func classifyResponse(statusCode int, body string) error {
 	switch {
+	case (statusCode == http.StatusTooManyRequests) || strings.Contains(body, "<Code>SlowDown"):
+		// S3 does not promise that a throttled write had no effect.
+		return fmt.Errorf("%w: %w", errSlowDown, client.ErrOutcomeUnknown)
 	case statusCode == http.StatusNotFound:
 		return client.ErrNotFound
 	case statusCode == http.StatusPreconditionFailed, statusCode == http.StatusConflict:

@@ -19,6 +19,8 @@ const slowWriteThreshold = 250 * time.Millisecond
 type worker struct {
 	*generator
 	random *rand.Rand
+	// ownStore, if set, performs all of the worker's operations.
+	ownStore store
 	// intendedStart is when the current operation was due; its latency counts from there. It is 0 outside a measurement.
 	intendedStart int64
 	samples       []sample
@@ -42,12 +44,19 @@ func (g *generator) newWorker() *worker {
 	return created
 }
 
+func (w *worker) pickStore() store {
+	if w.ownStore != nil {
+		return w.ownStore
+	}
+	return w.generator.pickStore()
+}
+
 // record ends the current operation. The worker's next one starts now.
 func (w *worker) record(kind operationKind, byteCount int64, err error) {
 	now := w.getTime()
 	if err != nil {
-		kind, byteCount = kindFailed, 0
-		w.reportError(err)
+		kind = w.reportFailure(kind, err)
+		byteCount = 0
 	}
 	w.samples = append(w.samples, sample{kind: kind, start: w.intendedStart, end: now, byteCount: byteCount})
 	w.intendedStart = now

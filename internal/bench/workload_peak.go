@@ -58,6 +58,13 @@ func runPeak(g *generator) error {
 	return g.runTraffic(sizeClass{newKeySet("small/", g.KeyCount, size, size), 1, kindPut, kindGet})
 }
 
+// runColdPeak picks keys uniformly, so that no cache smaller than the data set is effective.
+func runColdPeak(g *generator) error {
+	size := int64(g.Size)
+	keys := &keySet{prefix: "small/", count: g.KeyCount, minSize: size, maxSize: size}
+	return g.runTraffic(sizeClass{keys, 1, kindPut, kindGet})
+}
+
 // runMixedSize picks the size class first, so that the popularity of a large key cannot distort the mix.
 func runMixedSize(g *generator) error {
 	size := int64(g.Size)

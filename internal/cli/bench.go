@@ -5,32 +5,26 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"os/exec"
-	"runtime"
 	"runtime/pprof"
 	"slices"
 	"strconv"
 	"strings"
-	"text/tabwriter"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/bench"
-	"github.com/curlew-genomics/cpstore/internal/parallelism"
 )
 
 type benchCommand struct {
 	*application
-	options          bench.Options
-	processCount     int
-	printsTimeline   bool
-	printsHistograms bool
-	profilePath      string
+	options      bench.Options
+	processCount int
+	output       bench.OutputOptions
+	profilePath  string
 }
 
 func (a *application) newBenchCommand() *cobra.Command {
@@ -42,22 +36,30 @@ func (a *application) newBenchCommand() *cobra.Command {
 			"With --s3-endpoints, the credentials come from the configuration file or, without one,\n" +
 			"from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return b.run(command.Context()) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			b.options.SelectsWarmup = !command.Flags().Changed("warmup")
+			return b.run(command.Context())
+		},
 	}
 	b.addFlags(command.Flags())
 	cobra.CheckErr(command.MarkFlagRequired("workload"))
 	command.MarkFlagsMutuallyExclusive("processes", "generator-count")
+	command.MarkFlagsMutuallyExclusive("schedule", "rate")
+	command.MarkFlagsMutuallyExclusive("schedule", "duration")
 	return command
 }
 
 func (b *benchCommand) addFlags(flags *pflag.FlagSet) {
 	options := &b.options
 	flags.StringVar(&options.Workload, "workload", "", "one of "+strings.Join(bench.ListWorkloads(), ", "))
-	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "length of the measurement")
-	flags.DurationVar(&options.Warmup, "warmup", 2*time.Second, "load before the measurement")
+	flags.DurationVar(&options.Duration, "duration", bench.SteadyStateDuration, "length of the measurement")
+	flags.DurationVar(&options.Warmup, "warmup", 0,
+		"load before the measurement (default: until reclamation has begun; 2s if that takes over 1m or duration < 30s)")
 	flags.Float64Var(&options.Rate, "rate", 0, "operations per second in an open loop (default: a closed loop)")
+	flags.Var(&options.Schedule, "schedule", "an open loop of DURATION:RATE steps, such as 10s:500,5s:2000,15s:500")
 	flags.IntVar(&options.Concurrency, "concurrency", 0, "operations in flight (default: by workload)")
-	flags.IntVar(&options.ClientCount, "clients", 0, "clients with connections of their own (default: one per process)")
+	flags.IntVar(&options.ClientCount, "clients", 0,
+		"clients with connections of their own (default: 256, for contention 500; at most the concurrency)")
 	flags.IntVar(&options.KeyCount, "keys", 0, "number of keys; for publish, files per run (default: by workload)")
 	flags.Var(&options.Size, "size", "object size (default: by workload)")
 	flags.StringToIntVar(&options.Mix, "mix", nil, "peak, mixed-size: weights of put, create (a put of a new key), get, stat, absent, list and delete (default put=4,get=15)")
@@ -72,8 +74,8 @@ func (b *benchCommand) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&options.GeneratorCount, "generator-count", 0, "number of generators, each started with the same flags")
 	flags.IntVar(&options.GeneratorIndex, "generator-index", 0, "this generator's index, from 0; the first prints the result")
 	flags.DurationVar(&options.ClockUncertainty, "clock-uncertainty", 0, "bound on the error of each machine's clock, for the history check")
-	flags.BoolVar(&b.printsTimeline, "timeline", false, "also print a line for each second")
-	flags.BoolVar(&b.printsHistograms, "histograms", false, "include the latency histograms in the JSON result")
+	flags.BoolVar(&b.output.HasTimeline, "timeline", false, "also print a line for each second")
+	flags.BoolVar(&b.output.HasHistograms, "histograms", false, "include the latency histograms in the JSON result")
 	flags.StringVar(&b.profilePath, "cpu-profile", "", "write the first generator's CPU profile to this `FILE`")
 }
 
@@ -89,11 +91,6 @@ func (b *benchCommand) run(ctx context.Context) error {
 	if err := b.loadCredentials(&options); err != nil {
 		return err
 	}
-	if b.processCount > 1 {
-		// The processes divide the cores, as separate machines would.
-		runtime.GOMAXPROCS(max(1, runtime.GOMAXPROCS(0)/b.processCount))
-	}
-	go parallelism.Adjust(ctx, 0)
 	if options.GeneratorIndex > 0 {
 		_, err := bench.Run(ctx, options)
 		return err
@@ -152,33 +149,8 @@ func (b *benchCommand) runProcess(ctx context.Context, bucket string, index int)
 }
 
 func (b *benchCommand) printBenchResult(result *bench.Result) error {
-	var err error
-	if b.printsTimeline {
-		for _, second := range result.Timeline {
-			err = errors.Join(err, b.printResult(second, "%4d s  %8d ops  %d failed  p99: put %.1f ms, get %.1f ms  max %.0f ms",
-				second.Index, second.OperationCount, second.FailedCount, second.PutP99Ms, second.GetP99Ms, second.MaxMs))
-		}
-	}
-	var text strings.Builder
-	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "operation\tcount\tper second\tMiB/s\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\t")
-	for _, name := range slices.Sorted(maps.Keys(result.Operations)) {
-		row := result.Operations[name]
-		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.0f\t%.2f\t%.2f\t%.2f\t%.1f\t\n", name, row.Count, row.PerSecond, row.MiBPerSecond, row.P50Ms, row.P99Ms, row.P999Ms, row.MaxMs)
-		if !b.printsHistograms {
-			row.Histogram = nil
-			result.Operations[name] = row
-		}
-	}
-	err = errors.Join(err, table.Flush())
-	for _, name := range slices.Sorted(maps.Keys(result.Counts)) {
-		fmt.Fprintf(&text, "%s: %d\n", name, result.Counts[name])
-	}
-	for _, example := range slices.Concat(result.Errors, result.Violations) {
-		fmt.Fprintln(&text, quoteText(example))
-	}
-	err = errors.Join(err, b.printResult(result, "%s%.0f ops/s, CPU per op %.0f µs (generators %.0f µs), %d errors, %d violations",
-		&text, result.OpsPerSecond, result.MachineCPUMicroseconds, result.ClientCPUMicroseconds, result.ErrorCount, result.ViolationCount))
+	b.output.IsJSON = b.isJSON
+	err := bench.WriteResult(b.stdout, *result, b.output)
 	if result.ViolationCount > 0 {
 		err = errors.Join(err, fmt.Errorf("the run found %d violations", result.ViolationCount))
 	}

@@ -101,6 +101,7 @@ func (c *cluster) measure(inject func(), flags ...string) bench.Result {
 		fmt.Printf("%s\n", bytes.Join(lines[:len(lines)-1], []byte("\n")))
 	}
 	assert.Empty(c.t, result.Errors)
+	assert.Empty(c.t, result.Refusals)
 	return result
 }
 

@@ -159,12 +159,14 @@ func TestAccessKeys(t *testing.T) {
 func TestBenchWorkloads(t *testing.T) {
 	cluster := startCluster(t, nil)
 	workloadFlags := map[string]string{
-		"peak":       "--keys 1200 --size 8KiB --rate 300 --processes 2 --mix put=4,get=15,stat=1,absent=1,list=1,delete=1",
-		"mixed-size": "--keys 100 --size 4KiB --concurrency 8",
-		"large":      "--keys 2 --size 20MiB --concurrency 2 --stream-size 40MiB",
-		"range":      "--keys 2 --size 20MiB --concurrency 4",
-		"contention": "--concurrency 50",
-		"publish":    "--concurrency 10 --rate 20 --clients 3",
+		"peak":        "--keys 1200 --size 8KiB --rate 300 --duration 2s --processes 2 --mix put=4,get=15,stat=1,absent=1,list=1,delete=1",
+		"peak-cold":   "--keys 100 --size 8KiB --concurrency 8",
+		"peak-static": "--keys 100 --size 8KiB --concurrency 8",
+		"mixed-size":  "--keys 100 --size 4KiB --concurrency 8",
+		"large":       "--keys 2 --size 20MiB --concurrency 2 --stream-size 40MiB",
+		"range":       "--keys 2 --size 20MiB --concurrency 4",
+		"contention":  "--concurrency 50",
+		"publish":     "--concurrency 10 --rate 20 --duration 2s --clients 3",
 	}
 	for protocolName, protocolFlags := range map[string]string{"native": "", "s3": "--s3-endpoints " + cluster.S3Endpoints[0]} {
 		for _, workload := range bench.ListWorkloads() {
@@ -173,7 +175,12 @@ func TestBenchWorkloads(t *testing.T) {
 				result := decodeLastLine[bench.Result](t, cluster.RunSuccessfully(arguments...))
 				assert.Positive(t, result.OpsPerSecond)
 				assert.Zero(t, result.ErrorCount, result.Errors)
+				assert.Zero(t, result.RefusalCount, result.Refusals)
 				assert.Zero(t, result.ViolationCount, result.Violations)
+				if workload == "contention" {
+					assert.Equal(t, 50, result.Fairness.WriterCount)
+					assert.Positive(t, result.Fairness.MaxSwapCount)
+				}
 			})
 		}
 	}

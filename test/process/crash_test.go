@@ -148,6 +148,7 @@ func TestRollingRestartFailsNoOperation(t *testing.T) {
 	require.NoError(t, load.Wait())
 	result := decodeLastLine[bench.Result](t, output.String())
 	assert.Zero(t, result.ErrorCount, result.Errors)
+	assert.Zero(t, result.RefusalCount, result.Refusals)
 }
 
 func TestKilledWriterSpaceIsReturned(t *testing.T) {

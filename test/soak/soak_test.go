@@ -105,6 +105,7 @@ func TestAbortedSpaceReturnsAndUsageLevelsOff(t *testing.T) {
 	fmt.Printf("load: %.0f ops/s, put p99 %.1f ms, get p99 %.1f ms, %d abandoned puts, %d errors, %d violations\n", result.OpsPerSecond,
 		result.PutP99Ms, result.GetP99Ms, result.Operations["abandoned_put"].Count, result.ErrorCount, result.ViolationCount)
 	assert.Empty(t, result.Errors)
+	assert.Empty(t, result.Refusals)
 	run.checkDelays("abandoned 64 KiB puts", false)
 	run.checkDelays("killed streaming puts", true)
 	run.checkGrowth()

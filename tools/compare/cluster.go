@@ -73,7 +73,7 @@ func (c *cluster) waitUntilReady(ctx context.Context) error {
 	}
 	return c.waitUntil(ctx, func() error {
 		probe := c.runBench(ctx, "--keep --workload peak --keys 32 --concurrency 8 --warmup 0 --duration 100ms")
-		if probe.Result == nil || probe.Result.ErrorCount > 0 {
+		if (probe.Result == nil) || (probe.countFailures() > 0) {
 			return errors.New(probe.describe())
 		}
 		return nil
@@ -117,6 +117,7 @@ func (c *cluster) prepareBucket(ctx context.Context) (string, error) {
 
 // startPeerProcess runs a command in the cluster's directory and with only the given environment,
 // so that it reads none of the user's configuration files, credentials or proxy settings.
+// The supervisor gives it the same timer slack as cpstore's nodes.
 func (c *cluster) startPeerProcess(name string, environment []string, command ...string) error {
 	arguments := slices.Concat([]string{"env", "--ignore-environment", "--chdir", c.directory, "HOME=" + c.directory}, environment, command)
 	process, err := supervisor.Start(name, arguments, filepath.Join(c.directory, "logs"))

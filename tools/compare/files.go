@@ -45,9 +45,21 @@ func (c *cluster) copyFiles(ctx context.Context, files fileSet) (*bench.Result, 
 	for index, kind := range []string{"create_bucket", "put", "get"} {
 		command := exec.CommandContext(ctx, program[0], slices.Concat(program[1:], commands[index])...)
 		command.Env = c.getClientEnvironment()
+		// The download's sync must not pay for dirty pages of earlier steps.
+		err := syncFileSystem(source)
+		if err != nil {
+			return nil, err
+		}
 		start := time.Now()
 		if output, err := command.CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("%s: %w: %.500s", command, errors.Join(err, context.Cause(ctx)), bytes.TrimSpace(output))
+		}
+		// cpstore syncs the downloaded files and s5cmd does not, so the time of both includes a sync.
+		if kind == "get" {
+			err := syncFileSystem(destination)
+			if err != nil {
+				return nil, err
+			}
 		}
 		result.Operations[kind] = bench.OperationResult{Count: 1, MaxMs: 1000 * time.Since(start).Seconds()}
 	}

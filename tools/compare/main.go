@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/curlew-genomics/cpstore/internal/bench"
 )
 
 const (
@@ -87,14 +89,14 @@ func newCommand() *cobra.Command {
 	flags.StringSliceVar(&o.rowNames, "rows", listRowNames(), "rows to measure")
 	flags.StringSliceVar(&o.storeNames, "stores", storeNames, "stores to measure")
 	flags.IntVar(&o.roundCount, "rounds", 3, "runs of each row on each store")
-	flags.DurationVar(&o.duration, "duration", 10*time.Second, "length of each measurement")
-	flags.DurationVar(&o.warmup, "warmup", 2*time.Second, "load before each measurement")
+	flags.DurationVar(&o.duration, "duration", bench.SteadyStateDuration, "length of each measurement")
+	flags.DurationVar(&o.warmup, "warmup", 10*time.Second, "load before each measurement")
 	flags.DurationVar(&o.setupTimeout, "setup-timeout", 5*time.Minute, "limit on the rest of a run: writing the keys, finishing the operations and reading back")
 	flags.IntVar(&o.keyCount, "keys", 20_000, "keys of the peak rows, written before each run")
 	flags.IntVar(&o.largeKeyCount, "large-keys", 96, "most 64 MiB objects of the large row; SeaweedFS stores each three times")
 	flags.IntVar(&o.processCount, "processes", 16, "generator processes of the peak-processes row")
 	flags.IntVar(&o.sweepRoundCount, "sweep-rounds", 1, "rounds that include the sweep row")
-	flags.DurationVar(&o.sweepDuration, "sweep-duration", 4*time.Second, "length of each point of the sweep")
+	flags.DurationVar(&o.sweepDuration, "sweep-duration", bench.SteadyStateDuration, "length of each point of the sweep")
 	flags.IntVar(&o.sweepKeyCount, "sweep-keys", 2000, "keys of each point of the sweep")
 	flags.Float64SliceVar(&o.sweepFractions, "sweep-fractions", []float64{0.2, 0.5, 0.75, 0.9, 1}, "offered rates, as fractions of the store's closed-loop rate")
 	flags.BoolVar(&o.usesNamespace, "namespace", true, "run in a new network namespace, with Reno for every store")

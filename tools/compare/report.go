@@ -65,7 +65,7 @@ func formatTable(records []record) string {
 		for _, figure := range reported.measures {
 			writeLine(slices.Concat([]string{reported.name, figure.label}, formatMeasure(records, reported.name, figure))...)
 		}
-		cells := []string{reported.name, "runs; errors; violations"}
+		cells := []string{reported.name, "runs; failures; violations"}
 		for _, storeName := range storeNames {
 			cells = append(cells, formatCounts(selectRecords(records, reported.name, storeName)))
 		}
@@ -116,16 +116,18 @@ func formatMeasure(records []record, rowName string, figure measure) []string {
 }
 
 func formatCounts(records []record) string {
-	var runCount, errorCount, violationCount int64
+	var runCount, failureCount, violationCount int64
 	for _, next := range records {
 		if next.Result != nil {
-			runCount, errorCount, violationCount = runCount+1, errorCount+next.Result.ErrorCount, violationCount+next.Result.ViolationCount
+			runCount++
+			failureCount += next.countFailures()
+			violationCount += next.Result.ViolationCount
 		}
 	}
 	if runCount == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%d; %d; %d", runCount, errorCount, violationCount)
+	return fmt.Sprintf("%d; %d; %d", runCount, failureCount, violationCount)
 }
 
 func computeMedian(values []float64) float64 {

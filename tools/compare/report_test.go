@@ -15,7 +15,8 @@ import (
 func TestReportComparesMediansWithTheBestPeerOfEachMeasure(t *testing.T) {
 	newRecord := func(rowName, storeName string, rate, cpuMicroseconds float64) record {
 		return record{Row: rowName, Store: storeName, Round: 1, OfferedRate: rate, Result: &bench.Result{
-			OpsPerSecond: rate, MachineCPUMicroseconds: cpuMicroseconds, GetP99Ms: 2, PutP99Ms: 5, ViolationCount: 1,
+			Figures:                bench.Figures{OpsPerSecond: rate, GetP99Ms: 2, PutP99Ms: 5},
+			MachineCPUMicroseconds: cpuMicroseconds, ViolationCount: 1,
 		}}
 	}
 	var results strings.Builder
@@ -34,7 +35,7 @@ func TestReportComparesMediansWithTheBestPeerOfEachMeasure(t *testing.T) {
 	require.NoError(t, writeReport(&table, directory))
 	require.Contains(t, table.String(), "| peak | ops/s | 8,000 (1,000–9,000) |  | 1,000 (1,000–1,000) | 2,000 (2,000–2,000) | 4× |  |\n")
 	require.Contains(t, table.String(), "| 900 (900–900) | 3× |  |\n")
-	require.Contains(t, table.String(), "| peak | runs; errors; violations | 3; 0; 3 |  | 1; 0; 1 |")
+	require.Contains(t, table.String(), "| peak | runs; failures; violations | 3; 0; 3 |  | 1; 0; 1 |")
 	require.Contains(t, table.String(), "No result for peak on cpstore-s3 in round 2")
 	require.NotContains(t, table.String(), "| large")
 	image, err := os.ReadFile(filepath.Join(directory, plotFileName))

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/bench"
 )
@@ -84,7 +83,7 @@ var rows = []row{
 	{"small-files", nil, []measure{measureDuration("put", "upload"), measureDuration("get", "download")}},
 	{"large-files", nil, []measure{measureDuration("put", "upload"), measureDuration("get", "download")}},
 	{sweepRowName, func(o *options) string {
-		return fmt.Sprintf("--workload peak --keys %d %s --duration %s --warmup %s", o.sweepKeyCount, newKeysMix, o.sweepDuration, min(o.warmup, time.Second))
+		return fmt.Sprintf("--workload peak --keys %d %s --duration %s", o.sweepKeyCount, newKeysMix, o.sweepDuration)
 	}, nil},
 }
 

@@ -76,8 +76,12 @@ func (r record) describe() string {
 	if r.Result == nil {
 		return r.Failure
 	}
-	return fmt.Sprintf("%.0f ops/s, %d errors, %d violations", r.Result.OpsPerSecond, r.Result.ErrorCount, r.Result.ViolationCount)
+	return fmt.Sprintf("%.0f ops/s, %d refusals, %d errors, %d violations",
+		r.Result.OpsPerSecond, r.Result.RefusalCount, r.Result.ErrorCount, r.Result.ViolationCount)
 }
+
+// countFailures requires that r has a result.
+func (r record) countFailures() int64 { return r.Result.ErrorCount + r.Result.RefusalCount }
 
 // runRow measures a row on a new cluster of each store, so that no run inherits another's data or background work.
 func (o *options) runRow(ctx context.Context, selected row, saveRecord func(record) error) (err error) {

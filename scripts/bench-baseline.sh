@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# Builds the servers and the client package of COMMIT with the working tree's load generator,
+# so that an old and a new version are measured by the same method.
+#
+# Usage, from the repository's root: bench-baseline.sh COMMIT OUTPUT_FILE
+set -euo pipefail
+
+output_path=$(realpath "$2")
+directory=$(mktemp -d)
+trap 'rm -rf "$directory"' EXIT
+git archive "$1" | tar -x -C "$directory"
+rm -r "$directory/internal/bench"
+cp -r --parents internal/bench internal/cli/bench.go "$directory"
+CGO_ENABLED=0 go build -C "$directory" -o "$output_path" ./cmd/cpstore
