@@ -1,0 +1,83 @@
+// Command netfloor sends the messages of the peak workload with no store behind them, which gives the lowest latency
+// and the highest rate that a network allows. It has no TLS, no disk and no key skew. See docs/scale.md.
+package main
+
+import (
+	"context"
+	"net"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-genomics/cpstore/internal/bench"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	root := &cobra.Command{Use: "netfloor", Short: "Measure a network with the messages of peak", SilenceUsage: true}
+	root.AddCommand(newServeCommand(), newGenerateCommand())
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+func newServeCommand() *cobra.Command {
+	var listenAddress, peerAddress string
+	command := &cobra.Command{
+		Use:   "serve --listen ADDRESS --peer ADDRESS",
+		Short: "Answer requests on a metadata or storage machine",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			listener, err := net.Listen("tcp", listenAddress)
+			if err != nil {
+				return err
+			}
+			serveRequests(command.Context(), listener, peerAddress)
+			return nil
+		},
+	}
+	command.Flags().StringVar(&listenAddress, "listen", "", "address to bind")
+	command.Flags().StringVar(&peerAddress, "peer", "", "another metadata machine, which answers quorum rounds")
+	cobra.CheckErr(command.MarkFlagRequired("listen"))
+	cobra.CheckErr(command.MarkFlagRequired("peer"))
+	return command
+}
+
+func newGenerateCommand() *cobra.Command {
+	g := generator{options: bench.Options{Workload: "peak"}}
+	command := &cobra.Command{
+		Use:   "generate --metadata LIST --storage LIST",
+		Short: "Send the load. The rate and the clients are totals over all generators",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return g.runLoad(command.Context(), command.OutOrStdout())
+		},
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&g.metadataAddresses, "metadata", nil, "addresses of the metadata machines")
+	flags.StringSliceVar(&g.storageAddresses, "storage", nil, "addresses of the storage machines")
+	flags.IntVar(&g.dataCount, "data-fragments", 2, "k of an object")
+	flags.IntVar(&g.parityCount, "parity-fragments", 3, "m of an object")
+	flags.BoolVar(&g.confirmsReads, "confirm", true, "a lookup includes a quorum round")
+	flags.Float64Var(&g.options.Rate, "rate", 0, "operations per second in an open loop (default: a closed loop)")
+	flags.Var(&g.options.Schedule, "schedule", "an open loop of DURATION:RATE steps")
+	flags.DurationVar(&g.options.Warmup, "warmup", 10*time.Second, "load before the measurement")
+	flags.DurationVar(&g.options.Duration, "duration", bench.SteadyStateDuration, "length of the measurement")
+	flags.IntVar(&g.options.ClientCount, "clients", 0, "clients with connections of their own (default 256)")
+	flags.IntVar(&g.options.Concurrency, "concurrency", 0, "operations in flight (default: as in cpstore bench)")
+	flags.IntVar(&g.options.GeneratorCount, "generator-count", 1, "number of generators, each with the same flags")
+	flags.IntVar(&g.options.GeneratorIndex, "generator-index", 0, "this generator's index; 0 prints the result")
+	flags.StringVar(&g.collectorAddress, "collector", "", "address at which generator 0 receives the others' reports")
+	flags.Int64Var(&g.startUnixMs, "start-unix-ms", 0, "common start time of the generators (default: now)")
+	flags.BoolVar(&g.output.IsJSON, "json", false, "print one JSON object per line")
+	flags.BoolVar(&g.output.HasTimeline, "timeline", false, "also print a line for each second")
+	command.MarkFlagsRequiredTogether("generator-count", "collector", "start-unix-ms")
+	command.MarkFlagsMutuallyExclusive("schedule", "rate")
+	command.MarkFlagsMutuallyExclusive("schedule", "duration")
+	return command
+}
