@@ -14,9 +14,29 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/simnet"
 )
 
+const serverAddress = "server:1"
+
+// connectToServer starts a server at serverAddress, and returns a pool that dials through links.
+func connectToServer(t *testing.T, links *Links, registerHandlers func(*rpc.Server)) *rpc.Pool {
+	network := simnet.New()
+	server := rpc.NewServer(rpc.ServerOptions{
+		GetSecrets: func(context.Context, string) ([]string, error) { return []string{"secret"}, nil },
+	})
+	t.Cleanup(server.Close)
+	registerHandlers(server)
+	listener, err := network.Host("server").Listen(serverAddress)
+	require.NoError(t, err)
+	go server.Serve(listener) //nolint:errcheck // The calls report a failure.
+	pool := rpc.NewPool(rpc.PoolOptions{
+		Credential: rpc.Credential{KeyID: "key", Secret: "secret"},
+		Network:    links.Wrap(network.Host("client")),
+	})
+	t.Cleanup(pool.Close)
+	return pool
+}
+
 // TestRulesAffectCalls uses the real transport, so it also fails if the duplicator no longer understands the wire format.
 func TestRulesAffectCalls(t *testing.T) {
-	const address = "server:1"
 	for name, test := range map[string]struct {
 		rule Rule
 		// The counts are of the requests that the server has handled during the fault, and after it.
@@ -34,26 +54,23 @@ func TestRulesAffectCalls(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				network, links := simnet.New(), NewLinks(nil)
-				server := rpc.NewServer(rpc.ServerOptions{GetSecrets: func(context.Context, string) ([]string, error) { return []string{"secret"}, nil }})
-				defer server.Close()
+				links := NewLinks(nil)
 				var handledCount atomic.Int64
-				rpc.HandleAsync(server, protocol.Method_LOOKUP, rpc.AccessKey, func(call *rpc.Call, request *protocol.LookupRequest) {
+				handleLookup := func(call *rpc.Call, request *protocol.LookupRequest) {
 					handledCount.Add(int64(request.Length))
 					call.Reply(nil)
+				}
+				pool := connectToServer(t, links, func(server *rpc.Server) {
+					rpc.HandleAsync(server, protocol.Method_LOOKUP, rpc.AccessKey, handleLookup)
 				})
-				listener, err := network.Host("server").Listen(address)
-				require.NoError(t, err)
-				go server.Serve(listener) //nolint:errcheck // The calls report a failure.
-				pool := rpc.NewPool(rpc.PoolOptions{Credential: rpc.Credential{KeyID: "key", Secret: "secret"}, Network: links.Wrap(network.Host("client"))})
-				defer pool.Close()
 				callServer := func(increment uint64) error {
-					_, err := pool.Call(t.Context(), address, rpc.Request{Method: protocol.Method_LOOKUP, Message: &protocol.LookupRequest{Length: increment}})
+					request := rpc.Request{Method: protocol.Method_LOOKUP, Message: &protocol.LookupRequest{Length: increment}}
+					_, err := pool.Call(t.Context(), serverAddress, request)
 					return err
 				}
 				require.NoError(t, callServer(0))
 
-				links.SetRules(map[string]Rule{address: test.rule})
+				links.SetRules(map[string]Rule{serverAddress: test.rule})
 				require.Equal(t, test.isAnswered, callServer(1) == nil)
 				require.Equal(t, test.expectedCount, handledCount.Load())
 				links.SetRules(nil)

@@ -34,8 +34,15 @@ const (
 	phaseAfterCommit
 )
 
-// drawOutageKind returns an outage with a random phase and dropsOnlyEntries.
-func drawOutageKind(duration time.Duration, rule BatchRule) outage {
+func drawDuration(rule BatchRule) time.Duration {
+	if rule.OutageStepName == "" && rand.IntN(2) == 0 {
+		return minBriefOutage + rand.N(maxBriefOutage-minBriefOutage)
+	}
+	return minLongOutage + rand.N(MaxStepOutage-minLongOutage)
+}
+
+// drawOutage returns a random outage for a step whose outages normally last for duration.
+func drawOutage(stepIndex uint64, duration time.Duration, rule BatchRule) outage {
 	kinds := []outage{
 		{phase: phaseBeforeEntry},
 		{phase: phaseAfterEntry},
@@ -46,7 +53,8 @@ func drawOutageKind(duration time.Duration, rule BatchRule) outage {
 	}
 	switch {
 	case rand.IntN(8) == 0:
-		// Every kind is possible in every case.
+		// Every combination of kinds and durations is possible.
+		duration = drawDuration(rule)
 	case duration <= maxBriefOutage:
 		// The peer lags, and then receives several steps at once.
 		kinds = kinds[:1]
@@ -57,7 +65,10 @@ func drawOutageKind(duration time.Duration, rule BatchRule) outage {
 		// The peers are left with different logs and commit indexes, for the loss of their leader.
 		kinds = kinds[:4]
 	}
-	return kinds[rand.IntN(len(kinds))]
+	drawn := kinds[rand.IntN(len(kinds))]
+	drawn.stepIndex = stepIndex
+	drawn.duration = duration
+	return drawn
 }
 
 // outage is a period in which a process's messages to one peer are dropped.
@@ -89,7 +100,7 @@ type groupLink struct {
 }
 
 // stepOutages aims faults at the configuration changes that this process leads. For each step and each
-// peer it draws whether an outage starts, and in which phase. The outages of one step last equally long,
+// peer it draws whether an outage starts, and in which phase. Most outages of one step last equally long,
 // so together they form a random partition. It runs in the sender because steps are milliseconds apart.
 type stepOutages struct {
 	onStep func(name string)
@@ -137,11 +148,7 @@ func (s *stepOutages) filterBatch(address string, batch []byte, rule BatchRule) 
 // drawOutageLocked has no effect if the step has been sent on link before.
 func (s *stepOutages) drawOutageLocked(link groupLink, sent step, rule BatchRule) {
 	if sent.index > s.lastSteps[link.groupID].stepIndex {
-		duration := minBriefOutage + rand.N(maxBriefOutage-minBriefOutage)
-		if rule.OutageStepName != "" || rand.IntN(2) == 0 {
-			duration = minLongOutage + rand.N(MaxStepOutage-minLongOutage)
-		}
-		s.lastSteps[link.groupID] = outage{stepIndex: sent.index, duration: duration}
+		s.lastSteps[link.groupID] = outage{stepIndex: sent.index, duration: drawDuration(rule)}
 		s.onStep(sent.name)
 	}
 	if sent.index <= s.drawnIndexes[link] {
@@ -150,10 +157,7 @@ func (s *stepOutages) drawOutageLocked(link groupLink, sent step, rule BatchRule
 	s.drawnIndexes[link] = sent.index
 	isAimedAt := rule.OutageStepName == "" || rule.OutageStepName == sent.name
 	if isAimedAt && rand.Float64() < rule.StepOutageProbability {
-		duration := s.lastSteps[link.groupID].duration
-		drawn := drawOutageKind(duration, rule)
-		drawn.stepIndex = sent.index
-		drawn.duration = duration
+		drawn := drawOutage(sent.index, s.lastSteps[link.groupID].duration, rule)
 		s.pending[link] = append(s.pending[link], drawn)
 	}
 }
