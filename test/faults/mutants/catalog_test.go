@@ -18,6 +18,10 @@ type mutant struct {
 	substitutions []substitution
 }
 
+var ignoreCommitIndexInVotes = substitution{
+	"internal/multiraft/commit_index.go", "if m.commit > g.peerCommit.index {", "if false {",
+}
+
 var mutants = []mutant{
 	{
 		name:             "abort-fence",
@@ -80,14 +84,15 @@ var mutants = []mutant{
 		},
 	},
 	{
-		name:           "commit-index-in-appends",
-		faultKinds:     "replica-move",
-		simulatedFlags: []string{"-duration=0s", "-shards=96"},
-		processFlags:   []string{"--duration=0s", "--shards=256", "--workers=4"},
-		maxSeedCount:   20,
-		// Diverged replicas may also never agree on another entry.
-		expectedPromises: []history.Promise{history.Durability, history.Linearizability, history.Progress},
+		name:             "commit-index-in-appends",
+		faultKinds:       "replica-move",
+		simulatedFlags:   []string{"-duration=0s", "-shards=48"},
+		processFlags:     []string{"--duration=0s", "--shards=256", "--workers=4"},
+		maxSeedCount:     20,
+		expectedPromises: []history.Promise{history.Durability, history.Linearizability},
 		substitutions: []substitution{
+			// Votes also spread the commit index. Without a lost server, their part protects only against this bug.
+			ignoreCommitIndexInVotes,
 			{
 				"internal/multiraft/commit_index.go",
 				"max(leader.appendCommitIndex, g.lastControlEntryIndex)", "leader.appendCommitIndex",
@@ -100,12 +105,10 @@ var mutants = []mutant{
 	{
 		name:             "commit-index-in-votes",
 		faultKinds:       "replica-move-loss",
-		simulatedFlags:   []string{"-duration=0s", "-shards=96"},
+		simulatedFlags:   []string{"-duration=0s", "-shards=32"},
 		processFlags:     []string{"--duration=0s", "--shards=256", "--workers=4"},
 		maxSeedCount:     20,
 		expectedPromises: []history.Promise{history.Progress},
-		substitutions: []substitution{
-			{"internal/multiraft/commit_index.go", "if m.commit > g.peerCommit.index {", "if false {"},
-		},
+		substitutions:    []substitution{ignoreCommitIndexInVotes},
 	},
 }
