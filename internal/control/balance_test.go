@@ -247,6 +247,55 @@ func TestAddedRacksSeparateReplicas(t *testing.T) {
 	m.requireDistinctRacks()
 }
 
+func TestMoveForBalanceNeverHasTwoVotersInOneRack(t *testing.T) {
+	m := newRaftModel(t, newTestSettings(16), "a", "b", "c")
+	m.register(newMetadataNode(4, "c"))
+	for range 30 {
+		m.runRounds(1)
+		for groupID, group := range m.groups {
+			racks := map[string]bool{}
+			for _, id := range group.voters {
+				racks[m.Node((&protocol.Replica{Id: id}).NodeID()).Rack] = true
+			}
+			require.Len(t, racks, len(group.voters), "group %d", groupID)
+		}
+	}
+	require.NotZero(t, m.addedCount)
+	m.requireFullyReplicated()
+}
+
+func TestLostServerIsReinstatedWhenItsSuccessorFails(t *testing.T) {
+	m := newRaftModel(t, newTestSettings(4), "", "", "")
+	m.silences[1] = 0
+	m.runRounds(70)
+	successorID := m.register(newMetadataNode(4, "")).NodeId
+	m.runRounds(2)
+	require.NotZero(t, m.addedCount)
+	m.silences = map[uint32]time.Duration{successorID: 0}
+	m.runUntilStable()
+	m.requireFullyReplicated()
+}
+
+func TestMoveThatBeganWithSurplusMemberEnds(t *testing.T) {
+	for _, isNewServerDown := range []bool{false, true} {
+		m := newRaftModel(t, newTestSettings(4), "", "", "")
+		nodeID := m.register(newMetadataNode(4, "")).NodeId
+		node := m.Node(nodeID)
+		clusterMap := m.Delta(0).CloneVT()
+		added := &protocol.Replica{Id: protocol.NewReplicaID(node.Id, uint32(m.Epoch())), StoreId: node.StoreId}
+		for _, group := range clusterMap.Groups {
+			group.Epoch = m.Epoch()
+			group.Replicas = append(group.Replicas, added.CloneVT())
+		}
+		m.View = clustermap.New(clusterMap)
+		if isNewServerDown {
+			m.silences[node.Id] = 0
+		}
+		m.runUntilStable()
+		m.requireFullyReplicated()
+	}
+}
+
 func TestMoveIsAbandonedWhenTheNewServerDies(t *testing.T) {
 	m := newRaftModel(t, newTestSettings(16), "", "", "")
 	nodeID := m.register(newMetadataNode(4, "")).NodeId

@@ -135,3 +135,17 @@ func TestMovingTheLeaderDoesNotStallWrites(t *testing.T) {
 		}
 	})
 }
+
+// The control group reinstates a leaving replica whose successor fails, even if the group has just removed it.
+func TestRemovedReplicaIsAddedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 4, 3, 4)
+		c.joinGroups(protocol.NewReplicaID(4, 1))
+		c.setMembership(1, makeReplicaIDs(1, 2, 4))
+		c.commitEntries(3, 10)
+		c.crash(4)
+		c.setMembership(2, makeReplicaIDs(1, 2, 3))
+		c.crash(1)
+		c.requireConvergence(2, 3)
+	})
+}

@@ -25,8 +25,8 @@ type replicaMove struct {
 	oldVoters, newVoters []uint64
 }
 
-// replicaMoves holds the changes that the control group makes. A repair replaces a voter; a move for balance adds one
-// and later removes another.
+// replicaMoves holds the changes that the control group makes. It replaces a voter, except that a move for
+// balance in v0.1.0 added one and later removed another.
 var replicaMoves = []replicaMove{
 	{"replace 1 of 1", makeReplicaIDs(1), makeReplicaIDs(2)},
 	{"add to 1", makeReplicaIDs(1), makeReplicaIDs(1, 2)},
