@@ -18,6 +18,12 @@ groups:
         annotations:
           summary: "{{ $value }} shards have no leader."
           description: "Their keys cannot be read or written. Restore a majority of their replicas."
+      - alert: CpstoreReplicasDiverged
+        expr: max(cpstore_cluster_diverged_replicas) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} metadata replicas differ from another replica of their shard."
+          description: "Run cpstore status, and follow 'Replicas have diverged' in docs/operations.md."
       - alert: CpstoreShardsUnderReplicated
         expr: max(cpstore_cluster_under_replicated_shards) > 0
         for: 15m

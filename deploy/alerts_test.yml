@@ -36,6 +36,19 @@ tests:
         eval_time: 16m
         exp_samples:
           - {labels: '{alertname="CpstoreClockSkew"}', value: 1}
+  - name: a divergence raises its alert at once
+    interval: 1m
+    input_series:
+      - {series: 'cpstore_cluster_map_epoch{instance="metadata-1"}', values: 7x10}
+      - {series: 'cpstore_cluster_diverged_replicas{instance="metadata-1"}', values: 0x4 1x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="CpstoreReplicasDiverged"}', value: 1}
   - name: the control leader disappears
     interval: 1m
     input_series:

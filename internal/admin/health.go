@@ -73,6 +73,9 @@ func (s *Status) listProblems() (problems []string) {
 	if refusal := s.DescribePutRefusal(); refusal != "" {
 		problems = append(problems, refusal)
 	}
+	for _, divergence := range s.Divergences {
+		problems = append(problems, divergence.String())
+	}
 	addCount("offline disks", uint64(s.Capacity.OfflineDiskCount))
 	addCount("draining disks", uint64(s.Repair.DrainingDiskCount))
 	addCount("under-replicated shards", uint64(s.UnderReplicatedShardCount))

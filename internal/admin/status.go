@@ -35,6 +35,8 @@ type Status struct {
 	UnconfirmedRecoveryShardCount uint32 `json:"unconfirmed_recovery_shard_count"`
 	// SearchingShardCount counts those of them that may yet find moved fragments on the reachable disks.
 	SearchingShardCount uint32 `json:"searching_shard_count"`
+	// Divergences has an element for each metadata replica whose state differs from another's.
+	Divergences []Divergence `json:"divergences,omitempty"`
 
 	Capacity    Capacity    `json:"capacity"`
 	Repair      Repair      `json:"repair"`
@@ -164,6 +166,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 		if node.State == protocol.State_STATE_REMOVED {
 			continue
 		}
+		status.addDivergences(view, reported)
 		if reported.IsDown {
 			status.DownNodeCount++
 		}

@@ -75,6 +75,9 @@ func formatStatus(status *admin.Status) string {
 		fmt.Fprintf(&text, "              %s\n", refusal)
 	}
 	fmt.Fprintf(&text, "shards:       %d, %d under-replicated, %d without a leader\n", status.ShardCount, status.UnderReplicatedShardCount, status.LeaderlessShardCount)
+	for _, divergence := range status.Divergences {
+		fmt.Fprintf(&text, "              %s\n", divergence)
+	}
 	fmt.Fprintf(&text, "stripes:      %s degraded, %s unreadable\n",
 		status.FormatStripeCount(status.DegradedStripeCount), status.FormatStripeCount(status.UnreadableStripeCount))
 	if status.UncountedShardCount > 0 {

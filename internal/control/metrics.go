@@ -44,6 +44,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		{"map_epoch", "Epoch of the cluster map.", float64(status.Epoch)},
 		{"under_replicated_shards", "Raft groups with a replica that is down or not yet a caught-up voter.", float64(status.UnderReplicatedShardCount)},
 		{"leaderless_shards", "Raft groups without a recent report from a leader.", float64(status.LeaderlessShardCount)},
+		{"diverged_replicas", "Metadata replicas whose state differs from another's.", float64(len(status.Divergences))},
 		{"objects", "Objects in the shards that have a leader.", float64(status.ObjectCount)},
 		{"object_bytes", "Size of the objects in the shards that have a leader.", float64(status.ObjectBytes)},
 		{"degraded_stripes", "Stripes known to lack a fragment.",

@@ -72,6 +72,7 @@ func buildStatus(view *clustermap.View, observed *observation) *protocol.Cluster
 			ClockSkewMs:    observed.clockSkewsMs[node.Id],
 			Disks:          state.heartbeat.GetDisks(),
 			Activity:       state.heartbeat.GetActivity(),
+			Divergences:    state.heartbeat.GetDivergences(),
 			IsDown:         node.IsDown || node.Role == protocol.Role_ROLE_METADATA && state.heartbeat == nil,
 		})
 	}

@@ -10,6 +10,11 @@ func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 	activity.LookupLatencyCounts, activity.LookupCount = s.metrics.lookupLatency.listCounts()
 	request.Activity = activity
 	for _, status := range s.host.ListGroups() {
+		if otherID := status.Divergence.LeaderReplicaID; otherID != 0 {
+			other := &protocol.Replica{Id: otherID}
+			divergence := &protocol.Divergence{GroupId: status.GroupID, OtherNodeId: other.NodeID()}
+			request.Divergences = append(request.Divergences, divergence)
+		}
 		if !status.IsLeader {
 			continue
 		}

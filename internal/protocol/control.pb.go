@@ -275,7 +275,8 @@ type HeartbeatRequest struct {
 	// Repeats Node.revision, which a control leader of revision 0 drops from a registration.
 	Revision uint32 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The machine's own wall clock. v0.1.0 sends 0.
-	ClockUnixMs   int64 `protobuf:"varint,10,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
+	ClockUnixMs   int64         `protobuf:"varint,10,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
+	Divergences   []*Divergence `protobuf:"bytes,11,rep,name=divergences,proto3" json:"divergences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +360,66 @@ func (x *HeartbeatRequest) GetClockUnixMs() int64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetDivergences() []*Divergence {
+	if x != nil {
+		return x.Divergences
+	}
+	return nil
+}
+
+// Divergence reports that the node's replica of a group has other state than the replica on another node.
+type Divergence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	OtherNodeId   uint32                 `protobuf:"varint,2,opt,name=other_node_id,json=otherNodeId,proto3" json:"other_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Divergence) Reset() {
+	*x = Divergence{}
+	mi := &file_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Divergence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Divergence) ProtoMessage() {}
+
+func (x *Divergence) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
+func (*Divergence) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Divergence) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *Divergence) GetOtherNodeId() uint32 {
+	if x != nil {
+		return x.OtherNodeId
+	}
+	return 0
+}
+
 type HeartbeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For the node to witness.
@@ -371,7 +432,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +444,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +457,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{5}
+	return file_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HeartbeatResponse) GetSyncCounts() []*SyncCount {
@@ -436,7 +497,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +509,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +522,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DiskReport) GetDiskId() uint32 {
@@ -561,7 +622,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +634,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +647,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupReport) GetGroupId() uint32 {
@@ -666,7 +727,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +739,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +752,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Activity) GetCommitCount() uint64 {
@@ -736,7 +797,7 @@ type CreateBucketRequest struct {
 
 func (x *CreateBucketRequest) Reset() {
 	*x = CreateBucketRequest{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +809,7 @@ func (x *CreateBucketRequest) String() string {
 func (*CreateBucketRequest) ProtoMessage() {}
 
 func (x *CreateBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +822,7 @@ func (x *CreateBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucketRequest.ProtoReflect.Descriptor instead.
 func (*CreateBucketRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateBucketRequest) GetName() string {
@@ -803,7 +864,7 @@ type DeleteBucketRequest struct {
 
 func (x *DeleteBucketRequest) Reset() {
 	*x = DeleteBucketRequest{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +876,7 @@ func (x *DeleteBucketRequest) String() string {
 func (*DeleteBucketRequest) ProtoMessage() {}
 
 func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +889,7 @@ func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucketRequest.ProtoReflect.Descriptor instead.
 func (*DeleteBucketRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeleteBucketRequest) GetBucketId() uint32 {
@@ -855,7 +916,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +928,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +941,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreateKeyRequest) GetKey() *AccessKey {
@@ -899,7 +960,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +972,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +985,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RevokeKeyRequest) GetId() string {
@@ -943,7 +1004,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1016,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1029,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -987,7 +1048,7 @@ type DrainDiskRequest struct {
 
 func (x *DrainDiskRequest) Reset() {
 	*x = DrainDiskRequest{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1060,7 @@ func (x *DrainDiskRequest) String() string {
 func (*DrainDiskRequest) ProtoMessage() {}
 
 func (x *DrainDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1073,7 @@ func (x *DrainDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainDiskRequest.ProtoReflect.Descriptor instead.
 func (*DrainDiskRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DrainDiskRequest) GetDiskId() uint32 {
@@ -1032,7 +1093,7 @@ type ConfirmRecoveryRequest struct {
 
 func (x *ConfirmRecoveryRequest) Reset() {
 	*x = ConfirmRecoveryRequest{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1105,7 @@ func (x *ConfirmRecoveryRequest) String() string {
 func (*ConfirmRecoveryRequest) ProtoMessage() {}
 
 func (x *ConfirmRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1118,7 @@ func (x *ConfirmRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfirmRecoveryRequest) GetKnownEpoch() uint64 {
@@ -1078,7 +1139,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1151,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1164,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -1129,7 +1190,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1202,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1215,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClusterStatus) GetMap() *ClusterMap {
@@ -1212,7 +1273,7 @@ type ActivitySample struct {
 
 func (x *ActivitySample) Reset() {
 	*x = ActivitySample{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1285,7 @@ func (x *ActivitySample) String() string {
 func (*ActivitySample) ProtoMessage() {}
 
 func (x *ActivitySample) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1298,7 @@ func (x *ActivitySample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivitySample.ProtoReflect.Descriptor instead.
 func (*ActivitySample) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ActivitySample) GetUnixMs() int64 {
@@ -1320,14 +1381,15 @@ type NodeStatus struct {
 	// Node.is_down, or a metadata server that did not answer for this status.
 	IsDown bool `protobuf:"varint,5,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
 	// How far the machine's clock is ahead of the median of all, or 0 if that is unknown.
-	ClockSkewMs   int64 `protobuf:"zigzag64,10,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
+	ClockSkewMs   int64         `protobuf:"zigzag64,10,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
+	Divergences   []*Divergence `protobuf:"bytes,11,rep,name=divergences,proto3" json:"divergences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1401,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1414,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeStatus) GetNodeId() uint32 {
@@ -1397,6 +1459,13 @@ func (x *NodeStatus) GetClockSkewMs() int64 {
 	return 0
 }
 
+func (x *NodeStatus) GetDivergences() []*Divergence {
+	if x != nil {
+		return x.Divergences
+	}
+	return nil
+}
+
 type GroupStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -1410,7 +1479,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1491,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1504,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupStatus) GetGroupId() uint32 {
@@ -1477,7 +1546,7 @@ type GetWitnessRequest struct {
 
 func (x *GetWitnessRequest) Reset() {
 	*x = GetWitnessRequest{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1558,7 @@ func (x *GetWitnessRequest) String() string {
 func (*GetWitnessRequest) ProtoMessage() {}
 
 func (x *GetWitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1571,7 @@ func (x *GetWitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWitnessRequest.ProtoReflect.Descriptor instead.
 func (*GetWitnessRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetWitnessRequest) GetStoreId() uint64 {
@@ -1532,7 +1601,7 @@ type GetWitnessResponse struct {
 
 func (x *GetWitnessResponse) Reset() {
 	*x = GetWitnessResponse{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1613,7 @@ func (x *GetWitnessResponse) String() string {
 func (*GetWitnessResponse) ProtoMessage() {}
 
 func (x *GetWitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1626,7 @@ func (x *GetWitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWitnessResponse.ProtoReflect.Descriptor instead.
 func (*GetWitnessResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetWitnessResponse) GetCount() uint64 {
@@ -1600,7 +1669,7 @@ const file_control_proto_rawDesc = "" +
 	"\bstart_id\x18\x04 \x01(\x06R\astartId\"<\n" +
 	"\tSyncCount\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xa6\x02\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xdd\x02\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12)\n" +
 	"\x05disks\x18\x02 \x03(\v2\x13.cpstore.DiskReportR\x05disks\x12,\n" +
@@ -1610,7 +1679,12 @@ const file_control_proto_rawDesc = "" +
 	"\bactivity\x18\x05 \x01(\v2\x11.cpstore.ActivityR\bactivity\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\rR\brevision\x12\"\n" +
 	"\rclock_unix_ms\x18\n" +
-	" \x01(\x03R\vclockUnixMs\"p\n" +
+	" \x01(\x03R\vclockUnixMs\x125\n" +
+	"\vdivergences\x18\v \x03(\v2\x13.cpstore.DivergenceR\vdivergences\"K\n" +
+	"\n" +
+	"Divergence\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\"\n" +
+	"\rother_node_id\x18\x02 \x01(\rR\votherNodeId\"p\n" +
 	"\x11HeartbeatResponse\x123\n" +
 	"\vsync_counts\x18\x01 \x03(\v2\x12.cpstore.SyncCountR\n" +
 	"syncCounts\x12&\n" +
@@ -1688,7 +1762,7 @@ const file_control_proto_rawDesc = "" +
 	"\x19repaired_bytes_per_second\x18\b \x01(\x01R\x16repairedBytesPerSecond\x12;\n" +
 	"\x1areclaimed_bytes_per_second\x18\t \x01(\x01R\x17reclaimedBytesPerSecond\x122\n" +
 	"\x15degraded_stripe_count\x18\n" +
-	" \x01(\x04R\x13degradedStripeCount\"\xe6\x01\n" +
+	" \x01(\x04R\x13degradedStripeCount\"\x9d\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
@@ -1697,7 +1771,8 @@ const file_control_proto_rawDesc = "" +
 	"\bactivity\x18\x04 \x01(\v2\x11.cpstore.ActivityR\bactivity\x12\x17\n" +
 	"\ais_down\x18\x05 \x01(\bR\x06isDown\x12\"\n" +
 	"\rclock_skew_ms\x18\n" +
-	" \x01(\x12R\vclockSkewMs\"\xac\x01\n" +
+	" \x01(\x12R\vclockSkewMs\x125\n" +
+	"\vdivergences\x18\v \x03(\v2\x13.cpstore.DivergenceR\vdivergences\"\xac\x01\n" +
 	"\vGroupStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12,\n" +
@@ -1724,62 +1799,65 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_control_proto_goTypes = []any{
 	(*MapChange)(nil),              // 0: cpstore.MapChange
 	(*RegisterNodeRequest)(nil),    // 1: cpstore.RegisterNodeRequest
 	(*RegisterNodeResponse)(nil),   // 2: cpstore.RegisterNodeResponse
 	(*SyncCount)(nil),              // 3: cpstore.SyncCount
 	(*HeartbeatRequest)(nil),       // 4: cpstore.HeartbeatRequest
-	(*HeartbeatResponse)(nil),      // 5: cpstore.HeartbeatResponse
-	(*DiskReport)(nil),             // 6: cpstore.DiskReport
-	(*GroupReport)(nil),            // 7: cpstore.GroupReport
-	(*Activity)(nil),               // 8: cpstore.Activity
-	(*CreateBucketRequest)(nil),    // 9: cpstore.CreateBucketRequest
-	(*DeleteBucketRequest)(nil),    // 10: cpstore.DeleteBucketRequest
-	(*CreateKeyRequest)(nil),       // 11: cpstore.CreateKeyRequest
-	(*RevokeKeyRequest)(nil),       // 12: cpstore.RevokeKeyRequest
-	(*DrainNodeRequest)(nil),       // 13: cpstore.DrainNodeRequest
-	(*DrainDiskRequest)(nil),       // 14: cpstore.DrainDiskRequest
-	(*ConfirmRecoveryRequest)(nil), // 15: cpstore.ConfirmRecoveryRequest
-	(*UpdateSettingsRequest)(nil),  // 16: cpstore.UpdateSettingsRequest
-	(*ClusterStatus)(nil),          // 17: cpstore.ClusterStatus
-	(*ActivitySample)(nil),         // 18: cpstore.ActivitySample
-	(*NodeStatus)(nil),             // 19: cpstore.NodeStatus
-	(*GroupStatus)(nil),            // 20: cpstore.GroupStatus
-	(*GetWitnessRequest)(nil),      // 21: cpstore.GetWitnessRequest
-	(*GetWitnessResponse)(nil),     // 22: cpstore.GetWitnessResponse
-	(*Node)(nil),                   // 23: cpstore.Node
-	(*Disk)(nil),                   // 24: cpstore.Disk
-	(*RepairReport)(nil),           // 25: cpstore.RepairReport
-	(*AccessKey)(nil),              // 26: cpstore.AccessKey
-	(*Settings)(nil),               // 27: cpstore.Settings
-	(*ClusterMap)(nil),             // 28: cpstore.ClusterMap
+	(*Divergence)(nil),             // 5: cpstore.Divergence
+	(*HeartbeatResponse)(nil),      // 6: cpstore.HeartbeatResponse
+	(*DiskReport)(nil),             // 7: cpstore.DiskReport
+	(*GroupReport)(nil),            // 8: cpstore.GroupReport
+	(*Activity)(nil),               // 9: cpstore.Activity
+	(*CreateBucketRequest)(nil),    // 10: cpstore.CreateBucketRequest
+	(*DeleteBucketRequest)(nil),    // 11: cpstore.DeleteBucketRequest
+	(*CreateKeyRequest)(nil),       // 12: cpstore.CreateKeyRequest
+	(*RevokeKeyRequest)(nil),       // 13: cpstore.RevokeKeyRequest
+	(*DrainNodeRequest)(nil),       // 14: cpstore.DrainNodeRequest
+	(*DrainDiskRequest)(nil),       // 15: cpstore.DrainDiskRequest
+	(*ConfirmRecoveryRequest)(nil), // 16: cpstore.ConfirmRecoveryRequest
+	(*UpdateSettingsRequest)(nil),  // 17: cpstore.UpdateSettingsRequest
+	(*ClusterStatus)(nil),          // 18: cpstore.ClusterStatus
+	(*ActivitySample)(nil),         // 19: cpstore.ActivitySample
+	(*NodeStatus)(nil),             // 20: cpstore.NodeStatus
+	(*GroupStatus)(nil),            // 21: cpstore.GroupStatus
+	(*GetWitnessRequest)(nil),      // 22: cpstore.GetWitnessRequest
+	(*GetWitnessResponse)(nil),     // 23: cpstore.GetWitnessResponse
+	(*Node)(nil),                   // 24: cpstore.Node
+	(*Disk)(nil),                   // 25: cpstore.Disk
+	(*RepairReport)(nil),           // 26: cpstore.RepairReport
+	(*AccessKey)(nil),              // 27: cpstore.AccessKey
+	(*Settings)(nil),               // 28: cpstore.Settings
+	(*ClusterMap)(nil),             // 29: cpstore.ClusterMap
 }
 var file_control_proto_depIdxs = []int32{
-	23, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
-	24, // 1: cpstore.RegisterNodeRequest.disks:type_name -> cpstore.Disk
-	6,  // 2: cpstore.HeartbeatRequest.disks:type_name -> cpstore.DiskReport
-	7,  // 3: cpstore.HeartbeatRequest.groups:type_name -> cpstore.GroupReport
+	24, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
+	25, // 1: cpstore.RegisterNodeRequest.disks:type_name -> cpstore.Disk
+	7,  // 2: cpstore.HeartbeatRequest.disks:type_name -> cpstore.DiskReport
+	8,  // 3: cpstore.HeartbeatRequest.groups:type_name -> cpstore.GroupReport
 	3,  // 4: cpstore.HeartbeatRequest.sync_count:type_name -> cpstore.SyncCount
-	8,  // 5: cpstore.HeartbeatRequest.activity:type_name -> cpstore.Activity
-	3,  // 6: cpstore.HeartbeatResponse.sync_counts:type_name -> cpstore.SyncCount
-	25, // 7: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
-	26, // 8: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
-	27, // 9: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
-	28, // 10: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
-	19, // 11: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
-	20, // 12: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
-	18, // 13: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
-	6,  // 14: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
-	8,  // 15: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
-	7,  // 16: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
-	28, // 17: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	9,  // 5: cpstore.HeartbeatRequest.activity:type_name -> cpstore.Activity
+	5,  // 6: cpstore.HeartbeatRequest.divergences:type_name -> cpstore.Divergence
+	3,  // 7: cpstore.HeartbeatResponse.sync_counts:type_name -> cpstore.SyncCount
+	26, // 8: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
+	27, // 9: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
+	28, // 10: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
+	29, // 11: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
+	20, // 12: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
+	21, // 13: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
+	19, // 14: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
+	7,  // 15: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
+	9,  // 16: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
+	5,  // 17: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
+	8,  // 18: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
+	29, // 19: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1795,7 +1873,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

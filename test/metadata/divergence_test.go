@@ -1,0 +1,54 @@
+package metadata_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/simcluster"
+)
+
+// deleteVersionRows makes a stopped server's replica of a shard lose its objects.
+func deleteVersionRows(t *testing.T, node *simcluster.Node, shardID uint32) {
+	options := &pebble.Options{FS: node.GetFileSystem(), DisableWAL: true, ErrorIfNotExists: true}
+	db, err := pebble.Open(simcluster.DataDirectory+"/store/raft/state", options)
+	require.NoError(t, err)
+	start := append(multiraft.KeyPrefix(shardID), 'v')
+	end := append(multiraft.KeyPrefix(shardID), 'v'+1)
+	require.NoError(t, errors.Join(db.DeleteRange(start, end, pebble.NoSync), db.Flush(), db.Close()))
+}
+
+func TestDivergedReplicaIsReportedUntilItsServerIsEmptied(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		time.Sleep(time.Minute)
+		shardID := f.computeShardID("key-0")
+		leader := f.GetLeader(shardID)
+		follower := f.listOtherMetadataNodes(leader)[0]
+		require.NoError(t, follower.Shutdown())
+		deleteVersionRows(t, follower, shardID)
+		f.startNodes(follower)
+		time.Sleep(time.Minute)
+
+		status, err := admin.WaitUntilHealthy(f.newContext(5*time.Second), f.router)
+		require.ErrorContains(t, err, "has diverged")
+		expected := admin.Divergence{GroupID: shardID, Node: follower.Config.Name, OtherNode: leader.Config.Name}
+		require.Equal(t, []admin.Divergence{expected}, status.Divergences)
+		require.EqualValues(t, 1, f.readMetric(f.GetLeader(protocol.ControlGroupID), "cpstore_cluster_diverged_replicas"))
+
+		storeID := f.getStoreID(follower)
+		follower.ReplaceDisk(damageCases["emptied"](t, follower)())
+		f.startNodes(follower)
+		f.waitForNewStore(follower, storeID)
+		time.Sleep(time.Minute)
+		_, err = admin.WaitUntilHealthy(f.newContext(5*time.Second), f.router)
+		require.NoError(t, err)
+		f.requireContents()
+	})
+}
