@@ -18,7 +18,7 @@ Scripts restart a server and wait for `under_replicated_shard_count` to be 0 bef
 
 ## Moving a replica
 
-Marking the old replica as leaving in the epoch that adds the new one is right for a broken replica. For a move that only improves balance it is a trap: if the new server dies, the change cannot end, and the old server cannot be chosen again because it still hosts the leaving replica. Taking the mark back would reuse a Raft ID that may already have been removed. So such a move first adds a fourth member, and marks one as leaving when all four are healthy.
+Marking the old replica as leaving in the epoch that adds the new one is right for a broken replica. For a move that only improves balance it is a trap: if the new server dies, the change cannot end, and the old server cannot be chosen again because it still hosts the leaving replica. Taking the mark back would reuse a Raft ID that may already have been removed. So such a move first adds a fourth member, and marks one as leaving when all four are healthy. That was later reversed; see `raft-membership.md`.
 
 A leaving replica is dropped only when the leader reports a configuration of the group's present epoch without it. Absence alone is not enough: a leader with an older map may be about to add it.
 

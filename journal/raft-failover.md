@@ -34,6 +34,11 @@ delay and followers whose logs differ. The figures are from five runs; real disk
   once. With five voters two did so together, and failover took 770 to 815 ms. The shortcut now applies only to three voters.
 - **Edge-triggered suspicion** (found by reading). A follower forgot its leader only at the tick when the peer went
   silent. In a one-way partition the leader's next append restored it for good. The check now repeats at every tick.
+- **A restart deposed the next leader.** `TestFailover/restart` took 1.5 to 1.6 s in 5 runs of 100, with five voters. A
+  message trace showed two causes. Followers forgot any leader on a host whose incarnation had changed, even one elected after
+  the restart, when a late batch made them notice it late. A candidate then deposed that leader, but the other followers
+  still trusted it, because its host was alive, and ignored all requests until Raft's own timeout. A follower now remembers
+  the incarnation that leads it, and forgets its leader when a candidate has entered a higher term. 200 runs took at most 260 ms.
 
 ## Votes wait for the candidate's fsync
 

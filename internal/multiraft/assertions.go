@@ -37,7 +37,8 @@ func (g *group) assertDispatch(entries []*raftpb.Entry) {
 		"group %d: entries %d to %d are dispatched after %d, with commit index %d",
 		g.GroupID, entries[0].GetIndex(), last.GetIndex(), g.dispatchedIndex, commitIndex)
 	invariants.Assert(last.GetTerm() == storedTerm,
-		"group %d: entry %d has term %d, but term %d in the log", g.GroupID, last.GetIndex(), last.GetTerm(), storedTerm)
+		"group %d: entry %d has term %d, but term %d in the log",
+		g.GroupID, last.GetIndex(), last.GetTerm(), storedTerm)
 }
 
 // assertMessage checks an outgoing message, which carries commitIndex instead of its own.

@@ -21,10 +21,11 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/multiraft/codec"
 )
 
+// entryTypeComparison extends raftpb.EntryType. Raft inspects only its own types for configuration changes.
+const entryTypeComparison raftpb.EntryType = 64
+
 const (
-	// entryTypeComparison extends raftpb.EntryType. Raft inspects only its own types for configuration changes.
-	entryTypeComparison raftpb.EntryType = 64
-	comparisonVersion                    = 1
+	comparisonVersion = 1
 
 	comparisonIntervalTicks = 200
 	// unknownChecksum stands for one that a replica could not compute. It is compared with nothing.
@@ -184,7 +185,11 @@ func (h *Host) applyComparison(batch *pebble.Batch, g *group, index uint64, data
 	}
 	c.result.Store(pending)
 	c.writeChecksum = emptyChecksum
-	return errors.Join(h.startRangeScan(batch, g, pending, entry.rangeBytes), c.saveRecord(batch, g.GroupID, entry.startKey))
+	err = h.startRangeScan(batch, g, pending, entry.rangeBytes)
+	if err != nil {
+		return err
+	}
+	return c.saveRecord(batch, g.GroupID, entry.startKey)
 }
 
 func (h *Host) compareChecksums(g *group, own stateChecksums, entry comparisonEntry) {

@@ -77,7 +77,8 @@ func (m replicaMove) makeLog(t *testing.T) (entries []*raftpb.Entry) {
 		changes[addLearnerIndex].Changes = update // The last entry of the preceding move.
 	}
 	for index := uint64(firstMoveIndex); index <= completeMoveIndex; index++ {
-		entry := new(raftlog.EntryStorage).Initialize(index, moveTerm, raftpb.EntryNormal, fmt.Append(nil, "write ", index))
+		write := fmt.Append(nil, "write ", index)
+		entry := new(raftlog.EntryStorage).Initialize(index, moveTerm, raftpb.EntryNormal, write)
 		if change := changes[index]; change != nil {
 			var completedEpoch uint64
 			if index == completeMoveIndex {
@@ -105,9 +106,9 @@ func (m replicaMove) computeCommitIndex(state moveState) uint64 {
 	for index := uint64(firstMoveIndex); ; index++ {
 		hasEntry := func(replicaID uint64) bool { return state[getNodeID(replicaID)].lastIndex >= index }
 		// A write is committed in the configuration before the preceding change if one acknowledgement covers both.
-		needsOldVoters := index <= leaveJointIndex
-		needsNewVoters := index >= leaveJointIndex
-		if (needsOldVoters && !hasMajority(m.oldVoters, hasEntry)) || (needsNewVoters && !hasMajority(m.newVoters, hasEntry)) {
+		lacksOldMajority := index <= leaveJointIndex && !hasMajority(m.oldVoters, hasEntry)
+		lacksNewMajority := index >= leaveJointIndex && !hasMajority(m.newVoters, hasEntry)
+		if lacksOldMajority || lacksNewMajority {
 			return index - 1
 		}
 	}
@@ -128,7 +129,8 @@ func (m replicaMove) drawStates(lostIDs []uint64, count int) (states []moveState
 			}
 		}
 		commitIndex := m.computeCommitIndex(state)
-		pendingChanges := slices.DeleteFunc([]uint64{addLearnerIndex, enterJointIndex, leaveJointIndex, completeMoveIndex},
+		pendingChanges := slices.DeleteFunc(
+			[]uint64{addLearnerIndex, enterJointIndex, leaveJointIndex, completeMoveIndex},
 			func(index uint64) bool { return index <= commitIndex || index > proposedIndex })
 		for _, replicaID := range subtractIDs(m.listReplicaIDs(), lostIDs) {
 			progress := &state[getNodeID(replicaID)]
@@ -208,7 +210,8 @@ func resumeMoves(t *testing.T, move replicaMove, lostIDs []uint64, states []move
 		c.restart(getNodeID(replicaID))
 	}
 	for groupID, state := range states {
-		c.waitUntil(fmt.Sprintf("state %v has a leader", state), func() bool { return c.findLeader(uint32(groupID)) != 0 })
+		hasLeader := func() bool { return c.findLeader(uint32(groupID)) != 0 }
+		c.waitUntil(fmt.Sprintf("state %v has a leader", state), hasLeader)
 	}
 	c.finishMove(move, lostIDs)
 	entries := move.makeLog(t)

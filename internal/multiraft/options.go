@@ -157,6 +157,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		drops:          newCounter("overload_drops_total", "Incoming batches and appends dropped because a queue was full."),
 
 		comparedBytes:      newCounter("compared_bytes_total", "Bytes of rows that were read for state comparisons."),
-		skippedComparisons: newCounter("skipped_comparisons_total", "Ranges that were not read because the queue was full."),
+		skippedComparisons: newCounter("skipped_comparisons_total", "Ranges skipped because the queue was full."),
 	}
 }

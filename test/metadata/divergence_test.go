@@ -40,7 +40,8 @@ func TestDivergedReplicaIsReportedUntilItsServerIsEmptied(t *testing.T) {
 		require.ErrorContains(t, err, "has diverged")
 		expected := admin.Divergence{GroupID: shardID, Node: follower.Config.Name, OtherNode: leader.Config.Name}
 		require.Equal(t, []admin.Divergence{expected}, status.Divergences)
-		require.EqualValues(t, 1, f.readMetric(f.GetLeader(protocol.ControlGroupID), "cpstore_cluster_diverged_replicas"))
+		controlLeader := f.GetLeader(protocol.ControlGroupID)
+		require.EqualValues(t, 1, f.readMetric(controlLeader, "cpstore_cluster_diverged_replicas"))
 
 		storeID := f.getStoreID(follower)
 		follower.ReplaceDisk(damageCases["emptied"](t, follower)())

@@ -27,7 +27,9 @@ func (f *fixture) startPutBursts() (stop func()) {
 			time.Sleep(time.Until(time.Now().Truncate(burstInterval).Add(burstInterval)))
 			key := fmt.Sprint("burst-", keyIndex)
 			for range 10 {
-				writers.Go(func() { _, _ = f.store.Put(ctx, bucketName, key, strings.NewReader("content"), client.PutOptions{}) })
+				writers.Go(func() {
+					_, _ = f.store.Put(ctx, bucketName, key, strings.NewReader("content"), client.PutOptions{})
+				})
 			}
 		}
 	})
