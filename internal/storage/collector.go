@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/async"
@@ -18,11 +19,11 @@ const (
 
 	// unconfirmedPageSize bounds the collector's memory. A round reads as many pages as there are.
 	unconfirmedPageSize = 2 * protocol.MaxBatchFragments
-
-	// The first rounds each save their progress at once. With the default timers, a crash
-	// therefore takes at most one round, or a third of the run, from a fragment's age.
-	startupRoundCount = 12
 )
+
+// After a restart, the rounds with these indexes save their progress at once. With the default timers and
+// the store's regular checkpoints, a crash therefore takes at most half of the run from a fragment's age.
+var checkpointRoundIndexes = []int{0, 1, 3}
 
 // backlog summarizes the unconfirmed fragments.
 type backlog struct {
@@ -55,6 +56,8 @@ func newCollector(d *disk, store *segment.Store) *collector {
 func (c *collector) run(ctx context.Context) {
 	var knownEpoch uint64
 	roundStartTime := time.Now()
+	stats := c.store.GetStats()
+	isRestart := stats.FragmentCount > 0 || stats.UnreclaimedBytes > 0
 	c.publishBacklog()
 	for roundIndex := 0; ; roundIndex++ {
 		view, record := c.disk.waitForRecord(ctx)
@@ -73,7 +76,7 @@ func (c *collector) run(ctx context.Context) {
 		}
 		knownEpoch = view.Epoch()
 		c.runRound(ctx, newRound(c.disk, c.store, record.Id, view.Settings()))
-		if roundIndex < startupRoundCount {
+		if isRestart && slices.Contains(checkpointRoundIndexes, roundIndex) {
 			c.store.StartCheckpoint()
 		}
 	}

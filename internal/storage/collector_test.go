@@ -157,7 +157,8 @@ func TestCollectorCountsAndDeletesWholeBacklogOfOneShard(t *testing.T) {
 }
 
 func TestStageTimeoutAccumulatesAcrossCrashes(t *testing.T) {
-	for _, runDuration := range []time.Duration{19 * time.Second, 149 * time.Second, 4 * time.Minute} {
+	for _, runSeconds := range []int{19, 39, 79, 149, 240} {
+		runDuration := time.Duration(runSeconds) * time.Second
 		runWithCluster(t, func(t *testing.T, c *testCluster) {
 			n := c.startNode("storage", 1)
 			n.write(1, 0, 100)
@@ -186,7 +187,9 @@ func TestWallClockDoesNotShortenStageTimeout(t *testing.T) {
 		n.crash()
 		time.Sleep(24 * time.Hour)
 		require.NoError(t, n.start())
-		require.InDelta(t, 60, n.getMetric("oldest_unconfirmed_fragment_age_seconds"), maxRoundInterval.Seconds())
+		ageSeconds := n.getMetric("oldest_unconfirmed_fragment_age_seconds")
+		require.LessOrEqual(t, ageSeconds, 62.0, "the server has run for 62 s since the write")
+		require.GreaterOrEqual(t, ageSeconds, 30.0, "a crash takes at most half of the run")
 		time.Sleep(stageTimeout - time.Minute - maxRoundInterval)
 		n.requirePresent(fragment)
 	})

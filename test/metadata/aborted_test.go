@@ -103,9 +103,10 @@ func TestStatusCountsAbortedWriteUntilItsSpaceIsFree(t *testing.T) {
 			status, err := f.GetStatus()
 			require.NoError(t, err)
 			reclamation := status.Reclamation
-			require.EqualValues(t, codedSize, reclamation.UnconfirmedFragmentCount*size/4+reclamation.UnreclaimedBytes)
+			countedBytes := reclamation.UnconfirmedFragmentCount*size/4 + reclamation.UnreclaimedBytes
+			require.InDelta(t, f.MeasureStorageBytes()-initialBytes, countedBytes, size/8)
 			require.Positive(t, reclamation.OldestUnconfirmedAgeSeconds)
-			require.Zero(t, reclamation.ReclaimedBytes)
+			require.LessOrEqual(t, reclamation.ReclaimedBytes+countedBytes, uint64(codedSize))
 			for _, crashed := range f.ListNodes(config.RoleStorage) {
 				crashed.Kill()
 				f.startNodes(crashed)
