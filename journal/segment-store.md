@@ -48,6 +48,8 @@ first and logs afterwards, which is safe because a dead fragment never becomes l
 
 ## Unconfirmed fragments cost one position
 
+This was replaced; see `unconfirmed-fragments.md`.
+
 The collector lists new fragments from the headers, one round behind the writer, and saves the position
 below which all have a final verdict. No index entry is rewritten. A pending fragment is asked about
 when its age doubles, so an orphan costs at most 8 questions at default timers. With a round every 10 s,

@@ -61,3 +61,29 @@ would force all the deferred punching at once.
 
 Not measured: ext4 with a journal or without `discard`, XFS, and hard disks. The budget follows the
 observed cost of a punch, but the 96 KiB constant does not.
+
+## File systems on which a hole frees nothing
+
+The share of the punched bytes that `statfs` showed as freed, after punching a tenth of the fragments of a file
+with a segment's layout (loop devices, Linux 7.3, one run):
+
+| File system | 8 KiB | 32 KiB | 256 KiB | 4 MiB |
+|---|---|---|---|---|
+| ext4, XFS | 100% | 100% | 100% | 100% |
+| ext4 with 64 KiB clusters | -4% | -2% | 77% | 98% |
+| XFS with 64 KiB blocks | 0% | 0% | 77% | 98% |
+| btrfs | 0% | 0% | 0% | 0% |
+
+v0.1.0 reported 12,800 KiB as reclaimed where -192, -64 and 76 KiB were freed. Neither obvious probe is enough: `statfs`
+gives a block size of 4 KiB for `bigalloc`, and on btrfs `st_blocks` fell by 100%. So the store measures `st_blocks` and
+knows btrfs by its type. It would miss btrfs below overlayfs.
+
+| Option | Why not (reasoned, not built) |
+|---|---|
+| Refuse the disk | Existing disks must open, and `cpstore dev` must run on a laptop with btrfs. |
+| Align fragments to the block | Doubles the space of a 32 KiB fragment, and does not help on btrfs. |
+| Compact into the active segment, as for sparse ones | With 1% of new writes aborting, every segment that receives survivors gets garbage, so the same data is copied for ever. |
+
+Chosen: rewrite into a segment of its own. A first wave of aborts then costs one copy: 245,760 KiB written in place of
+130,072. Each later delete can cost another, so these file systems remain a poor choice. Reserving the target seals the
+active segment early, so small segments are merged.
