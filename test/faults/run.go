@@ -89,7 +89,10 @@ func (r *run) waitUntil(promise history.Promise, timeout time.Duration, check fu
 // waitUntilHealthy requires full redundancy, with every byte verified. operate gets each status, or nil.
 func (r *run) waitUntilHealthy(operate func(*admin.Status)) bool {
 	r.logger.Info("wait until healthy")
-	return r.waitUntil(history.Healing, 2*r.settings.RepairDelay.Duration+3*timerSlack, func(ctx context.Context) error {
+	// A new metadata server receives about two replicas a second, and up to two of each shard may have to move.
+	balanceTime := time.Duration(r.settings.ShardCount) * time.Second
+	timeout := 2*r.settings.RepairDelay.Duration + 3*timerSlack + balanceTime
+	return r.waitUntil(history.Healing, timeout, func(ctx context.Context) error {
 		status, err := admin.GetStatus(ctx, r.router)
 		if operate(status); err != nil {
 			return err

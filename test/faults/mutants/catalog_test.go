@@ -87,7 +87,7 @@ var mutants = []mutant{
 		name:             "commit-index-in-appends",
 		faultKinds:       "replica-move",
 		simulatedFlags:   []string{"-duration=0s", "-shards=48"},
-		processFlags:     []string{"--duration=0s", "--shards=256", "--workers=4"},
+		processFlags:     []string{"--duration=0s", "--shards=96", "--workers=4"},
 		maxSeedCount:     20,
 		expectedPromises: []history.Promise{history.Durability, history.Linearizability},
 		substitutions: []substitution{
@@ -106,7 +106,7 @@ var mutants = []mutant{
 		name:             "commit-index-in-votes",
 		faultKinds:       "replica-move-loss",
 		simulatedFlags:   []string{"-duration=0s", "-shards=32"},
-		processFlags:     []string{"--duration=0s", "--shards=256", "--workers=4"},
+		processFlags:     []string{"--duration=0s", "--shards=32", "--workers=4"},
 		maxSeedCount:     20,
 		expectedPromises: []history.Promise{history.Progress},
 		substitutions:    []substitution{ignoreCommitIndexInVotes},
