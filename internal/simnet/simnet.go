@@ -31,7 +31,7 @@ type Network struct {
 	poweredOffHosts map[string]bool
 	delays          map[link]time.Duration
 	defaultDelay    time.Duration
-	bandwidths map[link]int // in bytes per second
+	bandwidths      map[link]int // in bytes per second
 	// faultsChanged wakes blocked dials.
 	faultsChanged signal
 }

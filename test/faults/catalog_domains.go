@@ -3,7 +3,6 @@ package faults
 import (
 	"errors"
 	"io/fs"
-	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
@@ -32,7 +31,7 @@ func (f *fault) planRackOutage() {
 func (f *fault) planRackLoss() {
 	var racks [][]*host
 	for _, member := range f.listHosts(f.pickDiskRole()) {
-		rack := filterHosts(f.listRack(member), func(listed *host) bool { return slices.Contains(diskRoles, listed.Role) })
+		rack := filterHosts(f.listRack(member), func(listed *host) bool { return listed.Role != config.RoleGateway })
 		if f.mayDamage(rack...) {
 			racks = append(racks, rack)
 		}

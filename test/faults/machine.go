@@ -34,7 +34,8 @@ type machine interface {
 	restoreDisk() error
 	getFileSystem() filesystem.FS
 	measureBytes() (int64, error)
-	// listSteps returns the names that netfault.NewLinks has reported in all runs of the server. It may overlap any call.
+	// listSteps returns the names that netfault.NewLinks has reported in all runs of the server.
+	// It may overlap any call.
 	listSteps() []string
 }
 

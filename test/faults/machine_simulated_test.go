@@ -81,7 +81,9 @@ func startSimulatedCluster(t *testing.T, shape topology) cluster {
 	}
 	started.newClientConfig = simulated.NewClientConfig
 	started.getNetwork = func(host string) rpc.Network { return simulated.Network.Host(host) }
-	started.addMachine = func(role string) (machine, error) { return attachMachine(simulated.AddStoppedNode(role)), nil }
+	started.addMachine = func(role string) (machine, error) {
+		return attachMachine(simulated.AddStoppedNode(role)), nil
+	}
 	started.removeMachine = func(name string) error {
 		servers.removeServer(name)
 		simulated.RemoveNode(name)

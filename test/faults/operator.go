@@ -117,7 +117,7 @@ func (n *nemesis) operateCluster(status *admin.Status) {
 		return
 	}
 	for _, server := range n.listHosts(config.RoleStorage) {
-		index := slices.IndexFunc(status.Nodes, func(reported admin.NodeStatus) bool { return reported.Name == server.Name })
+		index := slices.IndexFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.Name == server.Name })
 		if index >= 0 && !status.Nodes[index].IsDown && !server.isDraining {
 			n.replaceFailedDisks(server, status.Nodes[index].Disks)
 		}
@@ -126,7 +126,9 @@ func (n *nemesis) operateCluster(status *admin.Status) {
 
 func (n *nemesis) replaceFailedDisks(server *host, reported []admin.DiskStatus) {
 	for _, path := range server.GetDiskPaths() {
-		disks := slices.DeleteFunc(slices.Clone(reported), func(disk admin.DiskStatus) bool { return disk.Path != path })
+		disks := slices.DeleteFunc(slices.Clone(reported), func(disk admin.DiskStatus) bool {
+			return disk.Path != path
+		})
 		switch {
 		case slices.ContainsFunc(disks, func(disk admin.DiskStatus) bool { return !disk.IsOffline }):
 		case len(disks) == 0 && time.Since(server.replacementTime) > offlineDiskTimeout:

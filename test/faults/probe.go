@@ -96,7 +96,8 @@ func (p *prober) writeShard(ctx context.Context, shardID, sizeBytes int) error {
 	}
 	switch {
 	case currentVersion <= written.version:
-		p.workload.AddViolation(history.Durability, "shard %d reports version %d of %s after it had reported version %d",
+		p.workload.AddViolation(history.Durability,
+			"shard %d reports version %d of %s after it had reported version %d",
 			shardID, currentVersion, written.key, written.version)
 	case err != nil && !written.isInDoubt:
 		p.workload.AddViolation(history.Linearizability,

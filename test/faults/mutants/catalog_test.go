@@ -53,7 +53,10 @@ var mutants = []mutant{
 		simulatedFlags:   []string{"-duration=4m"},
 		expectedPromises: []history.Promise{history.Linearizability},
 		substitutions: []substitution{
-			{"internal/multiraft/confirmation.go", "isConfirmed() bool {", "isConfirmed() bool { if true { return true }"},
+			{
+				"internal/multiraft/confirmation.go",
+				"isConfirmed() bool {", "isConfirmed() bool { if true { return true }",
+			},
 		},
 	},
 	{
@@ -70,8 +73,14 @@ var mutants = []mutant{
 		expectedPromises: []history.Promise{history.Integrity},
 		// The checksum of the whole object goes too, so that only the harness's own comparison can notice.
 		substitutions: []substitution{
-			{"internal/stripeio/verify.go", "table, data []byte) error {", "table, data []byte) error { if true { return nil }"},
-			{"client/verify.go", "verifyNext(data []byte) error {", "verifyNext(data []byte) error { if true { return nil }"},
+			{
+				"internal/stripeio/verify.go",
+				"table, data []byte) error {", "table, data []byte) error { if true { return nil }",
+			},
+			{
+				"client/verify.go",
+				"verifyNext(data []byte) error {", "verifyNext(data []byte) error { if true { return nil }",
+			},
 		},
 	},
 	{
@@ -80,7 +89,10 @@ var mutants = []mutant{
 		simulatedFlags:   []string{"-duration=0s"},
 		expectedPromises: []history.Promise{history.Linearizability, history.ExactlyOnce, history.OneWinner},
 		substitutions: []substitution{
-			{"internal/membership/member.go", "if node.StoreId == m.host.StoreID() {", "if node.Name == m.options.Node.Name {"},
+			{
+				"internal/membership/member.go",
+				"if node.StoreId == m.host.StoreID() {", "if node.Name == m.options.Node.Name {",
+			},
 		},
 	},
 	{
@@ -98,7 +110,10 @@ var mutants = []mutant{
 				"max(leader.appendCommitIndex, g.lastControlEntryIndex)", "leader.appendCommitIndex",
 			},
 			{"internal/multiraft/commit_index.go", "if len(changeIndexes) > 1 {", "if false {"},
-			{"internal/multiraft/assertions.go", "commitIndex >= min(message.GetCommit(), g.lastControlEntryIndex)", "true"},
+			{
+				"internal/multiraft/assertions.go",
+				"commitIndex >= min(message.GetCommit(), g.lastControlEntryIndex)", "true",
+			},
 			{"internal/multiraft/assertions.go", "len(changeIndexes) <= 1", "true"},
 		},
 	},

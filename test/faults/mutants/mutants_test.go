@@ -97,7 +97,8 @@ func TestMutantsAreDetected(t *testing.T) {
 					"-test.run=TestSimulatedCluster", "-test.cpu=1", "-test.timeout=10m",
 					"-first-seed", seed, "-seed-count=1", "-faults", tested.faultKinds, "-output-dir", directory,
 				}
-				output := testcluster.RunCommand(t, exec.Command(executable, append(flags, tested.simulatedFlags...)...))
+				flags = append(flags, tested.simulatedFlags...)
+				output := testcluster.RunCommand(t, exec.Command(executable, flags...))
 				report, err := os.ReadFile(filepath.Join(directory, "simulated-"+seed, "report.json"))
 				require.NoError(t, err, "%.3000s", output.Stderr)
 				return report

@@ -42,15 +42,16 @@ func sendBatches(t *testing.T, rule BatchRule) (received map[uint64][]uint64, st
 	var mutex sync.Mutex
 	synctest.Test(t, func(t *testing.T) {
 		links := NewLinks(func(name string) { stepNames = append(stepNames, name) })
+		handleBatch := func(call *rpc.Call, _ *protocol.Empty) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, message := range splitBatch(call.Payload().Bytes) {
+				received[message.groupID] = append(received[message.groupID], message.commitIndex)
+			}
+			call.Reply(nil)
+		}
 		pool := connectToServer(t, links, func(server *rpc.Server) {
-			rpc.HandleAsync(server, protocol.Method_RAFT_MESSAGES, rpc.AccessKey, func(call *rpc.Call, _ *protocol.Empty) {
-				mutex.Lock()
-				defer mutex.Unlock()
-				for _, message := range splitBatch(call.Payload().Bytes) {
-					received[message.groupID] = append(received[message.groupID], message.commitIndex)
-				}
-				call.Reply(nil)
-			})
+			rpc.HandleAsync(server, protocol.Method_RAFT_MESSAGES, rpc.AccessKey, handleBatch)
 		})
 		links.SetRules(map[string]Rule{serverAddress: {Batches: rule}})
 		for index := uint64(1); index <= sentBatchCount; index++ {

@@ -64,7 +64,8 @@ func TestRulesAffectCalls(t *testing.T) {
 					rpc.HandleAsync(server, protocol.Method_LOOKUP, rpc.AccessKey, handleLookup)
 				})
 				callServer := func(increment uint64) error {
-					request := rpc.Request{Method: protocol.Method_LOOKUP, Message: &protocol.LookupRequest{Length: increment}}
+					message := &protocol.LookupRequest{Length: increment}
+					request := rpc.Request{Method: protocol.Method_LOOKUP, Message: message}
 					_, err := pool.Call(t.Context(), serverAddress, request)
 					return err
 				}
