@@ -18,7 +18,8 @@ same flaw at 256 connections. On the native port, a frame prefix reserved its de
 - **At the limit the oldest connection of the largest peer is closed**, not the new one. Refusing the new one is the lock-out.
 - **Two framings.** The wrong guess was that net/http closes the connection after a request with both `Transfer-Encoding` and
   `Content-Length`. It drops the second header and keeps the connection. Closing after every chunked request is simplest, but
-  boto3 sends every put that way under TLS. So a wrapper above TLS looks for the header's name between two handlers.
+  boto3 sends every put that way under TLS. So a wrapper above TLS counts the header's name, and subtracts the parsed ones.
+  Its first version looked only between two handlers, and so missed a pipelined header that arrived in two reads.
 - **net/http closes 500 ms after an early error, without reading.** `TestRevocationStopsTransfersInProgress` then got a broken
   pipe instead of its 403, as would any client that sends its whole body first. The wrapper discards input for a second, as before.
 - **Native requests** get a deadline only when their body is not already buffered, so small calls set no timer. A deadline alone

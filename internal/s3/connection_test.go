@@ -61,28 +61,51 @@ func (l pipeListener) Accept() (net.Conn, error) {
 
 func (pipeListener) Close() error { return nil }
 
+// startPipeGateway starts another gateway on a pipeListener.
+func (f *fixture) startPipeGateway() (handler http.Handler, dial func() *rawConnection) {
+	nodeConfig := f.cluster.GetNode("gateway-1").Config.GetClientConfig()
+	nodeConfig.Dial = f.cluster.Network.Host("gateway-1").Dial
+	logger := slog.New(slog.DiscardHandler)
+	router, err := nodeConfig.NewRouter(logger)
+	require.NoError(f, err)
+	handler = s3.NewHandler(s3.Options{Client: f.store, Router: router})
+	server := s3.NewServer(handler, nil, logger)
+	listener := pipeListener{accepted: make(chan net.Conn)}
+	f.Cleanup(func() {
+		close(listener.accepted)
+		server.Close()
+		router.Close()
+	})
+	go server.Serve(listener) //nolint:errcheck // Requests fail if it does.
+	return handler, func() *rawConnection {
+		clientEnd, serverEnd := net.Pipe()
+		listener.accepted <- serverEnd
+		return &rawConnection{clientEnd, f, bufio.NewReader(clientEnd)}
+	}
+}
+
+func TestRequestPastLimitGetsSlowDown(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		handler, dial := f.startPipeGateway()
+		activeCount := s3.GetActiveCount(handler)
+		activeCount.Store(s3.MaxActiveRequests - 1)
+		dial().sendHeader("GET /runs").receive().requireOK()
+		synctest.Wait()
+		require.EqualValues(f, s3.MaxActiveRequests-1, activeCount.Load())
+
+		activeCount.Store(s3.MaxActiveRequests)
+		dial().sendHeader("GET /runs").receive().requireError(http.StatusServiceUnavailable, "SlowDown")
+		synctest.Wait()
+		require.EqualValues(f, s3.MaxActiveRequests, activeCount.Load())
+	})
+}
+
 func TestIdleAnonymousConnectionsDoNotLockOutSignedOnes(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the race detector needs gigabytes for the goroutines")
 	}
 	runWithGateways(t, func(f *fixture) {
-		nodeConfig := f.cluster.GetNode("gateway-1").Config.GetClientConfig()
-		nodeConfig.Dial = f.cluster.Network.Host("gateway-1").Dial
-		logger := slog.New(slog.DiscardHandler)
-		router, err := nodeConfig.NewRouter(logger)
-		require.NoError(f, err)
-		defer router.Close()
-		server := s3.NewServer(s3.NewHandler(s3.Options{Client: f.store, Router: router}), nil, logger)
-		defer server.Close()
-		listener := pipeListener{accepted: make(chan net.Conn)}
-		defer close(listener.accepted)
-		go server.Serve(listener) //nolint:errcheck // Requests fail if it does.
-		dial := func() *rawConnection {
-			clientEnd, serverEnd := net.Pipe()
-			listener.accepted <- serverEnd
-			return &rawConnection{clientEnd, f, bufio.NewReader(clientEnd)}
-		}
-
+		_, dial := f.startPipeGateway()
 		established := dial()
 		established.sendHeader("GET /runs").receive().requireOK()
 		for range 17_000 {

@@ -13,10 +13,14 @@ import (
 
 // A proxy and the gateway may disagree on where a request with both Transfer-Encoding and Content-Length ends, so
 // RFC 9112, section 6.1 requires closing its connection. net/http drops the Content-Length and keeps the connection.
-// Closing after every chunked request would cost boto3 a TLS handshake per put, so the gateway looks for that header
-// in the bytes that net/http reads between two handlers.
+// Closing after every chunked request would cost boto3 a TLS handshake per put, so the gateway counts that header
+// in the bytes that net/http buffers, and compares the count with the parsed requests.
 
-const contentLengthPattern = "\ncontent-length"
+const (
+	contentLengthPattern = "\ncontent-length"
+	// readBufferBytes is the size of net/http's buffer. A larger read bypasses it, and returns only bytes of a body.
+	readBufferBytes = 4 << 10
+)
 
 type framingKey struct{}
 
@@ -42,24 +46,28 @@ type framingConnection struct {
 	// mutex guards scan against the read with which net/http detects a disconnect.
 	mutex sync.Mutex
 	scan  headerScan
+
+	// stopCloseOnShutdown is set until the first request has arrived.
+	stopCloseOnShutdown func() bool
 }
 
-// headerScan describes the bytes that were read since the previous handler returned.
+// headerScan counts the occurrences of contentLengthPattern.
 type headerScan struct {
-	isPaused bool
-	hasData  bool
-	// matchedCount is the length of the prefix of contentLengthPattern that ends the data, until all of it has matched.
+	// unclaimedCount counts those that no parsed request has accounted for.
+	unclaimedCount int
+	// matchedCount is the length of the prefix of contentLengthPattern that ends the data.
 	matchedCount int
 }
 
-func (s *headerScan) hasContentLength() bool { return s.matchedCount == len(contentLengthPattern) }
-
 func (s *headerScan) addData(data []byte) {
-	s.hasData = s.hasData || len(data) > 0
-	for ; len(data) > 0 && !s.isPaused && !s.hasContentLength(); data = data[1:] {
+	for ; len(data) > 0; data = data[1:] {
 		const lowerCaseBit = 0x20
 		if s.matchedCount > 0 && data[0]|lowerCaseBit == contentLengthPattern[s.matchedCount] {
 			s.matchedCount++
+			if s.matchedCount == len(contentLengthPattern) {
+				s.unclaimedCount++
+				s.matchedCount = 0
+			}
 			continue
 		}
 		lineEnd := bytes.IndexByte(data, '\n')
@@ -80,6 +88,9 @@ func (c *framingConnection) Read(data []byte) (int, error) {
 		_, _ = io.WriteString(recordError.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nthis server requires TLS; use https\n")
 		return 0, io.EOF
 	}
+	if len(data) > readBufferBytes {
+		return count, err
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.scan.addData(data[:count])
@@ -95,12 +106,14 @@ func (c *framingConnection) CloseWrite() error {
 	return err
 }
 
-func (c *framingConnection) swapScan(next headerScan) headerScan {
+// claimContentLength accounts for a request's header, and reports whether another occurrence has been read.
+func (c *framingConnection) claimContentLength(header http.Header) (hasUnclaimed bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	previous := c.scan
-	c.scan = next
-	return previous
+	if header["Content-Length"] != nil {
+		c.scan.unclaimedCount--
+	}
+	return c.scan.unclaimedCount > 0
 }
 
 func getConnection(request *http.Request) *framingConnection {
@@ -114,13 +127,11 @@ func isTLS(request *http.Request) bool {
 }
 
 // closeAfterAmbiguousFraming ends a connection after a chunked request that may also have had a Content-Length.
-// That includes a pipelined one, whose header was read during the previous request.
+// An occurrence in a body or in a later, pipelined request closes the connection needlessly, which is safe.
 func closeAfterAmbiguousFraming(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		connection := getConnection(request)
-		scan := connection.swapScan(headerScan{isPaused: true})
-		defer connection.swapScan(headerScan{})
-		if len(request.TransferEncoding) > 0 && (scan.hasContentLength() || !scan.hasData) {
+		hasUnclaimed := getConnection(request).claimContentLength(request.Header)
+		if len(request.TransferEncoding) > 0 && hasUnclaimed {
 			response.Header().Set("Connection", "close")
 		}
 		handler.ServeHTTP(response, request)

@@ -18,7 +18,7 @@ func TestHeaderScanFindsContentLengthAcrossReads(t *testing.T) {
 			for data := range slices.Chunk([]byte(header), readSize) {
 				scan.addData(data)
 			}
-			require.Equal(t, expected, scan.hasContentLength(), "%q in reads of %d bytes", header, readSize)
+			require.Equal(t, expected, scan.unclaimedCount > 0, "%q in reads of %d bytes", header, readSize)
 		}
 	}
 }

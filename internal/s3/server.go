@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 
 	"github.com/curlew-genomics/cpstore/internal/connlimit"
 )
@@ -16,6 +17,11 @@ import (
 type Server struct {
 	*http.Server
 	tlsConfig *tls.Config
+
+	// mutex orders each addition to handlers before the wait in Close.
+	mutex    sync.Mutex
+	isClosed bool
+	handlers sync.WaitGroup
 }
 
 // NewServer returns a Server. A nil tlsConfig selects plain HTTP.
@@ -24,8 +30,9 @@ func NewServer(handler http.Handler, tlsConfig *tls.Config, logger *slog.Logger)
 		tlsConfig = tlsConfig.Clone()
 		tlsConfig.NextProtos = []string{"http/1.1"}
 	}
-	return &Server{tlsConfig: tlsConfig, Server: &http.Server{
-		Handler:           closeAfterAmbiguousFraming(handler),
+	s := &Server{tlsConfig: tlsConfig}
+	s.Server = &http.Server{
+		Handler:           s.trackHandler(closeAfterAmbiguousFraming(handler)),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		WriteTimeout:      headerTimeout, // For net/http's own refusals; the handler sets its own deadlines.
@@ -36,7 +43,48 @@ func NewServer(handler http.Handler, tlsConfig *tls.Config, logger *slog.Logger)
 		},
 		// The built-in handler would read a body without a deadline.
 		DisableGeneralOptionsHandler: true,
-	}}
+	}
+	s.closeUnusedConnectionsOnShutdown()
+	return s
+}
+
+// closeUnusedConnectionsOnShutdown saves the 5 s for which net/http waits for a connection without any request.
+func (s *Server) closeUnusedConnectionsOnShutdown() {
+	ctx, cancel := context.WithCancel(context.Background())
+	s.RegisterOnShutdown(cancel)
+	s.ConnState = func(conn net.Conn, state http.ConnState) {
+		connection := conn.(*framingConnection)
+		if state == http.StateNew {
+			connection.stopCloseOnShutdown = context.AfterFunc(ctx, func() { _ = conn.Close() })
+		} else if connection.stopCloseOnShutdown != nil {
+			connection.stopCloseOnShutdown()
+			connection.stopCloseOnShutdown = nil
+		}
+	}
+}
+
+func (s *Server) trackHandler(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		s.mutex.Lock()
+		if s.isClosed {
+			s.mutex.Unlock()
+			panic(http.ErrAbortHandler)
+		}
+		s.handlers.Add(1)
+		s.mutex.Unlock()
+		defer s.handlers.Done()
+		handler.ServeHTTP(response, request)
+	})
+}
+
+// Close closes every connection and waits for the handlers, so the caller may then close what they use.
+func (s *Server) Close() error {
+	err := s.Server.Close()
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
+	s.handlers.Wait()
+	return err
 }
 
 // Serve accepts connections from a plain listener, and closes it. It returns nil after Shutdown or Close.
