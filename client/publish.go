@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -31,6 +32,10 @@ type publication struct {
 	// isResumed is set once a key was found to exist. From then on, each upload follows a lookup.
 	isResumed     atomic.Bool
 	uploadedCount atomic.Int64
+
+	conflictMutex sync.Mutex
+	// conflicts are the objects of an unpublished prefix that differ from their files.
+	conflicts []ManifestFile
 }
 
 // Publish stores each file under directory as PREFIX/PATH, and then commits PREFIX/manifest.json.
@@ -39,7 +44,7 @@ type publication struct {
 //
 // It refuses a directory without files, and fails with ErrFileChanged if the directory changes during the call.
 // It never overwrites an object: if the prefix holds other content, or a manifest of other files,
-// it fails with ErrPreconditionFailed.
+// it fails with ErrPreconditionFailed. If deleting objects would resolve that, it wraps a *PublishConflictError.
 func (c *Client) Publish(
 	ctx context.Context, directory, bucket, prefix string, options PublishOptions,
 ) (RunInfo, error) {
@@ -79,6 +84,9 @@ func (p *publication) createRun(ctx context.Context) (RunInfo, error) {
 	if err := processFiles(ctx, p.files, p.options.Concurrency, p.options.Progress, p.storeFile); err != nil {
 		return RunInfo{}, err
 	}
+	if p.hasConflicts() {
+		return RunInfo{}, p.explainConflicts(ctx)
+	}
 	if err := p.verifyRun(ctx); err != nil {
 		return RunInfo{}, err
 	}
@@ -97,7 +105,7 @@ func (p *publication) restoreRun(ctx context.Context, published Manifest) error 
 	}
 	p.files = slices.Clone(published.Files)
 	restoreFile := func(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
-		if err := p.compareFile(ctx, *file, "the prefix is already published, so use a new one"); err != nil {
+		if err := p.compareFile(ctx, *file); err != nil {
 			return err
 		}
 		// The manifest may be a copy, whose versions belong to other keys.
@@ -122,6 +130,9 @@ func (p *publication) verifyRun(ctx context.Context) error {
 // content, and completes the file's entry. A differing object may belong to a
 // manifest that another publisher is about to commit, so it is never replaced.
 func (p *publication) storeFile(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
+	if p.hasConflicts() {
+		return p.findConflict(ctx, file.Path)
+	}
 	// Under a new prefix, the lookups of small files would cost more than the uploads that they can save.
 	skipsLookup := file.Size < minProbedBytes && !p.isResumed.Load()
 	info, isUploaded, err := p.uploadIfAbsent(ctx, file.Path, skipsLookup, PutOptions{Progress: addBytes})
@@ -133,7 +144,7 @@ func (p *publication) storeFile(ctx context.Context, file *ManifestFile, addByte
 		return err
 	}
 	p.isResumed.Store(true)
-	return p.compareFile(ctx, *file, "publish under a new prefix, or delete the object if no publish is running")
+	return p.recordIfConflicting(ctx, *file)
 }
 
 // ensureStored checks that the key of a complete entry holds its content, and uploads the file if the key is
@@ -217,11 +228,11 @@ func (p *publication) describeObject(ctx context.Context, path string, info Obje
 	return file, err
 }
 
-// compareFile checks that a local file has the content of stored. advice ends the error's message.
-func (p *publication) compareFile(ctx context.Context, stored ManifestFile, advice string) error {
+// compareFile checks that a local file has the content of a published entry.
+func (p *publication) compareFile(ctx context.Context, stored ManifestFile) error {
 	isEqual, err := hasFileContent(ctx, p.getLocalPath(stored.Path), stored)
 	if err == nil && !isEqual {
-		return p.newConflictError(stored, advice)
+		return p.newConflictError(stored, publishedAdvice)
 	}
 	return err
 }

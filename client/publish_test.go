@@ -104,6 +104,57 @@ func TestPublishRefusesADirectoryThatChanges(t *testing.T) {
 	})
 }
 
+func TestRepeatedPublishNamesEveryStaleObject(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		run := generateSmallRun()
+		run["absent"] = &fstest.MapFile{}
+		run["equal"] = &fstest.MapFile{}
+		directory := writeRun(t, run)
+		f.putData("run/equal", nil)
+		var expected []client.ConflictingObject
+		for _, key := range []string{"run/lane/reads", "run/log"} {
+			expected = append(expected, client.ConflictingObject{Key: key, Version: f.putData(key, nil).Version})
+		}
+		_, err := f.store.Publish(f.ctx, directory, bucket, "run", client.PublishOptions{Concurrency: 1})
+		require.ErrorIs(t, err, client.ErrPreconditionFailed)
+		var conflict *client.PublishConflictError
+		require.ErrorAs(t, err, &conflict)
+		require.Equal(t, expected, conflict.Objects)
+		f.requireAbsent("run/absent")
+
+		for _, object := range conflict.Objects {
+			require.NoError(t, f.deleteKey(object.Key))
+		}
+		_, err = f.publishRun(directory, "run")
+		require.NoError(t, err)
+		f.requireDownload("run", run)
+	})
+}
+
+func TestPublishAdvisesNoHarmfulDelete(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := writeRun(t, generateSmallRun())
+		require.NoError(t, f.store.CreateBucket(f.ctx, "archive", client.BucketOptions{IsWriteOnce: true}))
+		_, err := f.store.Put(f.ctx, "archive", "run/log", strings.NewReader("cycle"), client.PutOptions{})
+		require.NoError(t, err)
+		_, writeOnceErr := f.store.Publish(f.ctx, directory, "archive", "run", client.PublishOptions{})
+
+		// The first report of progress follows the lookup of the manifest.
+		publishOtherRun := sync.OnceFunc(func() {
+			_, err := f.publishRun(writeRun(t, generateSmallRun()), "run")
+			assert.NoError(t, err)
+		})
+		options := client.PublishOptions{Progress: func(client.Progress) { publishOtherRun() }}
+		_, raceErr := f.store.Publish(f.ctx, directory, bucket, "run", options)
+
+		for expectedMessage, err := range map[string]error{"write-once": writeOnceErr, "already published": raceErr} {
+			require.ErrorIs(t, err, client.ErrPreconditionFailed)
+			assert.ErrorContains(t, err, expectedMessage)
+			assert.NotContains(t, err.Error(), "delete")
+		}
+	})
+}
+
 func TestPublishAcceptsChangedPermissions(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		run := generateSmallRun()

@@ -20,6 +20,8 @@ files skip the lookup before their upload until one key is found to exist.
 
 A failed publish leaves the truncated object, which blocks the next attempt until someone deletes it. Deleting it automatically was
 rejected: a publisher of an identical copy may have accepted that object and be about to succeed, and no condition spans two keys.
+Fencing a shared write ID of the manifest would not stop a v0.1.0 publisher. So the retry names all such objects at once, with the
+commands that delete them. It used to stop at the first, and advised a delete even in a write-once bucket, where that loses the key.
 
 ## Content instead of versions
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"strconv"
 
 	"al.essio.dev/pkg/shellescape"
 	"github.com/spf13/cobra"
@@ -89,13 +90,29 @@ func (a *application) reportError(command *cobra.Command, err error) int {
 	if exitCode == exitUsage {
 		fmt.Fprintf(a.stderr, "Usage: %s\nRun '%s --help' for details.\n", command.UseLine(), command.CommandPath())
 	}
-	if failure, ok := errors.AsType[*client.Error](err); ok && errors.Is(err, client.ErrOutcomeUnknown) && !failure.WriteID.IsZero() {
-		commandLine := []string{"cpstore", "resolve", failure.Bucket + "/" + failure.Key, failure.WriteID.String()}
-		// Another cluster, such as that of the environment variable, would answer "aborted".
-		if a.configPath != "" {
-			commandLine = append(commandLine, "--config", a.configPath)
+	failure, isClientError := errors.AsType[*client.Error](err)
+	if !isClientError {
+		return exitCode
+	}
+	if errors.Is(err, client.ErrOutcomeUnknown) && !failure.WriteID.IsZero() {
+		commandLine := a.formatCommandLine("resolve", failure.Bucket+"/"+failure.Key, failure.WriteID.String())
+		fmt.Fprintf(a.stderr, "To settle the write, run: %s\n", commandLine)
+	}
+	if conflict, isConflict := errors.AsType[*client.PublishConflictError](err); isConflict {
+		fmt.Fprintln(a.stderr, "To delete them, run:")
+		for _, object := range conflict.Objects {
+			version := strconv.FormatUint(object.Version, 10)
+			fmt.Fprintln(a.stderr, a.formatCommandLine("rm", failure.Bucket+"/"+object.Key, "--if-version", version))
 		}
-		fmt.Fprintf(a.stderr, "To settle the write, run: %s\n", shellescape.QuoteCommand(commandLine))
 	}
 	return exitCode
+}
+
+// formatCommandLine returns a shell command for the same cluster, which may differ from that of the environment.
+func (a *application) formatCommandLine(arguments ...string) string {
+	commandLine := append([]string{"cpstore"}, arguments...)
+	if a.configPath != "" {
+		commandLine = append(commandLine, "--config", a.configPath)
+	}
+	return shellescape.QuoteCommand(commandLine)
 }

@@ -1,10 +1,14 @@
 package cli
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
@@ -51,6 +55,20 @@ func TestExitCodesWithoutAQuorum(t *testing.T) {
 		for _, commandLine := range []string{"status", "settings", "locate runs/key", "drain disk 1", "rm runs/key"} {
 			f.runCommand(exitUnavailable, strings.Fields(commandLine+" --request-timeout 1s")...)
 		}
+	})
+}
+
+func TestPublishConflictPrintsTheDeleteCommands(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := t.TempDir()
+		path := filepath.Join(directory, "lane 1")
+		require.NoError(t, os.WriteFile(path, []byte("cycle 1"), 0o600))
+		var stale struct{ Version uint64 }
+		f.decodeResult(&stale, "put", path, "runs/42/lane 1")
+		require.NoError(t, os.WriteFile(path, []byte("cycle 1, cycle 2"), 0o600))
+		output := f.runCommand(exitPreconditionFailed, "publish", directory, "runs/42")
+		expected := fmt.Sprintf("cpstore rm 'runs/42/lane 1' --if-version %d --config simulated.toml\n", stale.Version)
+		assert.Contains(t, output.stderr, expected)
 	})
 }
 

@@ -1,0 +1,95 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+const publishedAdvice = "the prefix is already published, so use a new one"
+
+// PublishConflictError lists all objects of an unpublished prefix that differ from their files, such as those that
+// an earlier Publish stored before the files were complete. It matches ErrPreconditionFailed.
+//
+// Publish cannot replace them: a concurrent publisher may be about to commit a manifest that lists them, and no
+// condition spans two keys. A caller that knows of no such publisher deletes each with IfVersion, and publishes again.
+type PublishConflictError struct {
+	// Objects is sorted by key, and not empty.
+	Objects []ConflictingObject
+}
+
+// ConflictingObject is an element of PublishConflictError.
+type ConflictingObject struct {
+	Key     string
+	Version uint64
+}
+
+func (e *PublishConflictError) Error() string {
+	return fmt.Sprintf("%v: the prefix has no manifest, but holds other content for %d of the files; "+
+		"use a new prefix or, if no other publish to it is running, delete those objects and publish again",
+		ErrPreconditionFailed, len(e.Objects))
+}
+
+func (e *PublishConflictError) Unwrap() error { return ErrPreconditionFailed }
+
+func (p *publication) hasConflicts() bool {
+	p.conflictMutex.Lock()
+	defer p.conflictMutex.Unlock()
+	return len(p.conflicts) > 0
+}
+
+// findConflict is storeFile for a call that has already failed. It uploads nothing,
+// because its objects could make a concurrent publisher fail too.
+func (p *publication) findConflict(ctx context.Context, path string) error {
+	info, err := p.client.Stat(ctx, p.bucket, joinKey(p.prefix, path))
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	stored, err := p.describeObject(ctx, path, info)
+	if err != nil {
+		return err
+	}
+	return p.recordIfConflicting(ctx, stored)
+}
+
+func (p *publication) recordIfConflicting(ctx context.Context, stored ManifestFile) error {
+	isEqual, err := hasFileContent(ctx, p.getLocalPath(stored.Path), stored)
+	if err != nil || isEqual {
+		return err
+	}
+	p.conflictMutex.Lock()
+	defer p.conflictMutex.Unlock()
+	p.conflicts = append(p.conflicts, stored)
+	return nil
+}
+
+// explainConflicts returns the error for p.conflicts. It advises a delete only where that can help.
+func (p *publication) explainConflicts(ctx context.Context) error {
+	slices.SortFunc(p.conflicts, func(a, b ManifestFile) int { return cmp.Compare(a.Path, b.Path) })
+	_, err := p.client.Stat(ctx, p.bucket, joinKey(p.prefix, ManifestName))
+	if err == nil {
+		return p.newConflictError(p.conflicts[0], publishedAdvice)
+	}
+	if !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	bucket, err := p.client.GetBucket(ctx, p.bucket)
+	if err != nil {
+		return err
+	}
+	if bucket.IsWriteOnce {
+		return p.newConflictError(p.conflicts[0], "a write-once bucket never accepts the key again, so use a new prefix")
+	}
+	conflict := &PublishConflictError{}
+	for _, stored := range p.conflicts {
+		object := ConflictingObject{Key: joinKey(p.prefix, stored.Path), Version: stored.Version}
+		conflict.Objects = append(conflict.Objects, object)
+	}
+	first := conflict.Objects[0]
+	return &Error{Operation: "publish", Bucket: p.bucket, Key: first.Key, CurrentVersion: first.Version, Err: conflict}
+}
