@@ -76,7 +76,10 @@ func CheckCluster(ctx context.Context, router *routing.Router, options CheckOpti
 	if view = cmp.Or(view, router.View()); view == nil {
 		return nil, err
 	}
-	disks := slices.DeleteFunc(slices.Clone(view.Disks()), func(disk *protocol.Disk) bool { return disk.State == protocol.State_STATE_REMOVED })
+	disks := slices.DeleteFunc(slices.Clone(view.Disks()), func(disk *protocol.Disk) bool {
+		// A replaced disk is expected to be absent. Stripes that still reference it count as degraded.
+		return disk.State == protocol.State_STATE_REMOVED || (disk.IsReplaced && disk.IsOffline)
+	})
 	c := &checker{router: router, options: options, totalCount: int(view.Settings().ShardCount) + len(disks)}
 	c.result.UnreadableObjects, c.result.UnreachableDisks = []string{}, []UnreachableDisk{}
 
