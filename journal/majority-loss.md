@@ -68,6 +68,9 @@ online therefore needs only a way to install a replica and set that record.
 Three more faults were found on the way:
 
 - The rollback check wanted a majority of the *copy's* nodes, so a cluster that had retired most of them never started.
+  The first fix accepted a majority of the metadata servers and one storage server until the epoch changed. That was wrong: a disk snapshot
+  taken just after `recover` equals a new store and is its groups' only voter, so it served old versions with two stale witnesses of
+  eight. It also never started if every storage server was retired. Only the operator can tell retired from down, hence `--retired`.
 - Fragments of lost puts had been confirmed, and would have waited a day for the next full pass. A recovery now restarts the pass.
 - Terms restart at a recovery, so a copy from before one won against a survivor from after it.
 
@@ -90,4 +93,5 @@ and the second store was quarantined.
 - A client that outlives the recovery could commit an attempt whose abort was lost. The object would be unreadable. The
   manual stops all clients.
 - A second recovery with a clock behind the first one's is refused only if a witness of the first one answers.
+- If `--retired` names every other server of the copy, no witness can detect a rollback to before the recovered store's first start.
 - The time of a recovery has been measured only on nearly empty shards.

@@ -16,9 +16,15 @@ func ConfirmRecovery(ctx context.Context, router *routing.Router, isForced bool)
 		return 0, err
 	}
 	if !isForced && (status.DegradedStripeCount > 0 || status.UncountedShardCount > 0) {
-		return 0, fmt.Errorf("the recovery is incomplete, with %s degraded and %s unreadable stripes: "+
-			"start every storage server, remove the objects that 'cpstore fsck' names, and run 'cpstore status --wait'",
-			status.FormatStripeCount(status.DegradedStripeCount), status.FormatStripeCount(status.UnreadableStripeCount))
+		advice := "start every storage server, remove the objects that 'cpstore fsck' names " +
+			"once no shard is searching, and run 'cpstore status --wait 1h'"
+		if status.SearchingShardCount > 0 {
+			advice = fmt.Sprintf("%d shards are still searching for moved fragments, so remove no object yet",
+				status.SearchingShardCount)
+		}
+		return 0, fmt.Errorf("the recovery is incomplete, with %s degraded and %s unreadable stripes: %s",
+			status.FormatStripeCount(status.DegradedStripeCount),
+			status.FormatStripeCount(status.UnreadableStripeCount), advice)
 	}
 	request := &protocol.ConfirmRecoveryRequest{KnownEpoch: status.Epoch}
 	_, err = changeMap(ctx, router, protocol.Method_CONFIRM_RECOVERY, request)

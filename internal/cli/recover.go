@@ -15,6 +15,7 @@ const recoveryWarning = "Acknowledged writes, deletes and key revocations that r
 
 func (a *application) newRecoverCommand() *cobra.Command {
 	var isLossAccepted bool
+	var retiredNames []string
 	command := &cobra.Command{
 		Use:   "recover --config FILE --accept-data-loss [DIR...]",
 		Short: "Rebuild the metadata offline, after a majority of its disks is lost for good",
@@ -30,7 +31,8 @@ func (a *application) newRecoverCommand() *cobra.Command {
 				return err
 			}
 			environment := node.NewEnvironment(a.newLogger(slog.LevelInfo))
-			if err := node.RecoverMetadata(command.Context(), nodeConfig, directories, environment); err != nil {
+			err = node.RecoverMetadata(command.Context(), nodeConfig, directories, environment, retiredNames...)
+			if err != nil {
 				return err
 			}
 			return a.printResult(map[string]any{"node": nodeConfig.Name, "is_recovered": true},
@@ -40,6 +42,8 @@ func (a *application) newRecoverCommand() *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&isLossAccepted, "accept-data-loss", false, "confirm that the newest acknowledged writes may be lost")
+	command.Flags().StringArrayVar(&retiredNames, "retired", nil,
+		"`NAME` of a server that the survivors list but that no longer exists; repeatable")
 	return command
 }
 

@@ -41,6 +41,23 @@ func NewRecoveredMap(
 	return d.ClusterMap, nil
 }
 
+// MarkRetiredNodes excludes servers from the witnesses in a map from NewRecoveredMap. That map is as old as its
+// copy, so a majority of its servers may no longer exist.
+func MarkRetiredNodes(clusterMap *protocol.ClusterMap, names []string) error {
+	d := &draft{ClusterMap: clusterMap}
+	for _, name := range names {
+		node := d.findNode(name)
+		if node == nil {
+			return fmt.Errorf("cannot retire node %q: the surviving map does not list it", name)
+		}
+		if node.StoreId != 0 {
+			return fmt.Errorf("cannot retire node %q: it holds the recovered store", name)
+		}
+		node.IsRetired = true
+	}
+	return nil
+}
+
 // getRecoveredHorizon returns the horizon of the group's previous recovery, whose search may not have ended.
 func getRecoveredHorizon(group *protocol.Group) int64 {
 	if group.Recovery == nil {

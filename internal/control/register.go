@@ -122,6 +122,7 @@ func (d *draft) updateNode(node *protocol.Node, request *protocol.RegisterNodeRe
 	d.setLabels(node, listed)
 	node.StoreId, node.StartId, node.IsDown = listed.StoreId, request.StartId, false
 	node.Revision = listed.Revision
+	node.IsRetired = false
 	if node.State == stateLost {
 		node.State = stateActive
 	}

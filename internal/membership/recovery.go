@@ -39,6 +39,8 @@ type RecoveryOptions struct {
 	Logger            *slog.Logger
 	// Time must be later than that of any earlier recovery which the sources do not include.
 	Time time.Time
+	// RetiredNames are the servers of the surviving map that no longer exist.
+	RetiredNames []string
 }
 
 // recovery is the state of one Recover call.
@@ -191,6 +193,9 @@ func (r *recovery) buildStore(ctx context.Context) (err error) {
 	unixSeconds := uint64(max(r.Time.Unix(), 0))
 	recoveredMap, err := control.NewRecoveredMap(r.survivingMap, survivor, unixSeconds)
 	if err != nil {
+		return err
+	}
+	if err := control.MarkRetiredNodes(recoveredMap, r.RetiredNames); err != nil {
 		return err
 	}
 	replicaID := recoveredMap.Groups[0].Replicas[0].Id

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -28,6 +30,7 @@ type witnessAnswer struct {
 func (m *Member) checkForRollback(ctx context.Context) error {
 	syncCount, startTime := m.host.SyncCount(), time.Now()
 	answers := map[uint32]witnessAnswer{}
+	silenceLog := rate.Sometimes{Interval: waitLogInterval}
 	return m.pollUntil(ctx, "waiting for witnesses of the metadata store", func() (bool, error) {
 		m.collectAnswers(ctx, answers)
 		for nodeID, answer := range answers {
@@ -40,10 +43,22 @@ func (m *Member) checkForRollback(ctx context.Context) error {
 		if err := m.checkStoreIsCurrent(view); err != nil {
 			return false, err
 		}
-		witnesses := listWitnesses(view, m.self)
-		hasQuorum := hasMajority(witnesses, answers) || hasRecoveryQuorum(view, witnesses, answers)
+		silentNames := listSilentNames(view, m.self, answers)
+		// This node and those that answered must be a majority of it and its witnesses.
+		hasQuorum := 2*len(silentNames) < len(listWitnesses(view, m.self))+1
+		if !hasQuorum && time.Since(startTime) > waitLogInterval {
+			silenceLog.Do(func() { m.logSilentWitnesses(view, silentNames) })
+		}
 		return hasAllCoVoters(view, m.self, answers) || (time.Since(startTime) >= coVoterGracePeriod && hasQuorum), nil
 	})
+}
+
+func (m *Member) logSilentWitnesses(view *clustermap.View, silentNames []string) {
+	message := "half or more of the metadata and storage servers do not answer; start them"
+	if view.Group(protocol.ControlGroupID).HasUnconfirmedRecovery() {
+		message += ", or repeat 'cpstore recover' with --retired NAME for each that no longer exists"
+	}
+	m.options.Logger.Warn(message, "silent_nodes", silentNames)
 }
 
 // checkStoreIsCurrent fails if the server has since registered another store. view must be no older than m.self.
@@ -106,7 +121,8 @@ func isAnswerFrom(view *clustermap.View, node *protocol.Node, answeringName stri
 // listWitnesses returns the other nodes that keep sync counts.
 func listWitnesses(view *clustermap.View, self *protocol.Node) []*protocol.Node {
 	return slices.DeleteFunc(slices.Clone(view.Nodes()), func(node *protocol.Node) bool {
-		return node.Id == self.Id || node.Role == protocol.Role_ROLE_GATEWAY || node.State == protocol.State_STATE_REMOVED
+		isAbsent := node.State == protocol.State_STATE_REMOVED || node.IsRetired
+		return node.Id == self.Id || node.Role == protocol.Role_ROLE_GATEWAY || isAbsent
 	})
 }
 
@@ -131,30 +147,12 @@ func hasAllCoVoters(view *clustermap.View, self *protocol.Node, answers map[uint
 	return hasCoVoter
 }
 
-// hasMajority reports whether this node and those that answered are a majority of it and witnesses.
-func hasMajority(witnesses []*protocol.Node, answers map[uint32]witnessAnswer) bool {
-	return 2*(countAnswers(witnesses, answers)+1) > len(witnesses)+1
-}
-
-// hasRecoveryQuorum applies while no witness knows a later map than the first after a recovery. That map is as
-// old as its copy, so most of its storage servers may have been retired. A majority of the metadata servers
-// and one storage server then suffice: a store that had served would have sent them a later map.
-func hasRecoveryQuorum(view *clustermap.View, witnesses []*protocol.Node, answers map[uint32]witnessAnswer) bool {
-	if view.Group(protocol.ControlGroupID).GetRecovery().GetEpoch() != view.Epoch() {
-		return false
-	}
-	metadataServers := slices.DeleteFunc(slices.Clone(witnesses), func(node *protocol.Node) bool {
-		return node.Role != protocol.Role_ROLE_METADATA
-	})
-	hasStorageAnswer := countAnswers(witnesses, answers) > countAnswers(metadataServers, answers)
-	return hasStorageAnswer && hasMajority(metadataServers, answers)
-}
-
-func countAnswers(witnesses []*protocol.Node, answers map[uint32]witnessAnswer) (answerCount int) {
-	for _, node := range witnesses {
-		if _, hasAnswered := answers[node.Id]; hasAnswered {
-			answerCount++
+// listSilentNames returns the witnesses that have not answered.
+func listSilentNames(view *clustermap.View, self *protocol.Node, answers map[uint32]witnessAnswer) (names []string) {
+	for _, node := range listWitnesses(view, self) {
+		if _, hasAnswered := answers[node.Id]; !hasAnswered {
+			names = append(names, node.Name)
 		}
 	}
-	return answerCount
+	return names
 }

@@ -12,7 +12,10 @@ import (
 
 // RecoverMetadata makes a stopped metadata server the only voter of every group, with the newest replicas
 // in its own data directory and in otherDirectories. See membership.Recover.
-func RecoverMetadata(ctx context.Context, nodeConfig config.Node, otherDirectories []string, environment Environment) (err error) {
+func RecoverMetadata(
+	ctx context.Context, nodeConfig config.Node, otherDirectories []string, environment Environment,
+	retiredNames ...string,
+) (err error) {
 	if nodeConfig.Role != config.RoleMetadata {
 		return fmt.Errorf("node %s has role %s, expected %s", nodeConfig.Name, nodeConfig.Role, config.RoleMetadata)
 	}
@@ -30,5 +33,6 @@ func RecoverMetadata(ctx context.Context, nodeConfig config.Node, otherDirectori
 	return membership.Recover(ctx, membership.RecoveryOptions{
 		Node: nodeConfig.ToProto(), Directory: nodeConfig.DataDirectory, SourceDirectories: directories,
 		FS: environment.FS, ClusterID: nodeConfig.ClusterID, Logger: environment.Logger, Time: environment.WallClock(),
+		RetiredNames: retiredNames,
 	})
 }

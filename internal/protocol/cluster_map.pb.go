@@ -447,7 +447,9 @@ type Node struct {
 	// Storage servers: the epoch of the latest change of machine or rack.
 	RelabelEpoch uint64 `protobuf:"varint,13,opt,name=relabel_epoch,json=relabelEpoch,proto3" json:"relabel_epoch,omitempty"`
 	// A shard may still have stripes that this change made violate the placement rule.
-	IsRelabeling  bool `protobuf:"varint,14,opt,name=is_relabeling,json=isRelabeling,proto3" json:"is_relabeling,omitempty"`
+	IsRelabeling bool `protobuf:"varint,14,opt,name=is_relabeling,json=isRelabeling,proto3" json:"is_relabeling,omitempty"`
+	// The operator declared in a recovery that this server no longer exists, so it is no witness until it registers.
+	IsRetired     bool `protobuf:"varint,15,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +578,13 @@ func (x *Node) GetRelabelEpoch() uint64 {
 func (x *Node) GetIsRelabeling() bool {
 	if x != nil {
 		return x.IsRelabeling
+	}
+	return false
+}
+
+func (x *Node) GetIsRetired() bool {
+	if x != nil {
+		return x.IsRetired
 	}
 	return false
 }
@@ -1369,7 +1378,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x12min_fragment_bytes\x18\r \x01(\rR\x10minFragmentBytes\x125\n" +
 	"\x17repair_bytes_per_second\x18\x0e \x01(\x04R\x14repairBytesPerSecond\x123\n" +
 	"\x16scrub_bytes_per_second\x18\x0f \x01(\x04R\x13scrubBytesPerSecond\x12\x1a\n" +
-	"\brevision\x18\x10 \x01(\rR\brevision\"\x86\x03\n" +
+	"\brevision\x18\x10 \x01(\rR\brevision\"\xa5\x03\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -1385,7 +1394,9 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\bstart_id\x18\v \x01(\x06R\astartId\x12\x1a\n" +
 	"\brevision\x18\f \x01(\rR\brevision\x12#\n" +
 	"\rrelabel_epoch\x18\r \x01(\x04R\frelabelEpoch\x12#\n" +
-	"\ris_relabeling\x18\x0e \x01(\bR\fisRelabeling\"\xe2\x02\n" +
+	"\ris_relabeling\x18\x0e \x01(\bR\fisRelabeling\x12\x1d\n" +
+	"\n" +
+	"is_retired\x18\x0f \x01(\bR\tisRetired\"\xe2\x02\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x17\n" +

@@ -127,6 +127,7 @@ func (m *Node) CloneVT() *Node {
 	r.Revision = m.Revision
 	r.RelabelEpoch = m.RelabelEpoch
 	r.IsRelabeling = m.IsRelabeling
+	r.IsRetired = m.IsRetired
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -574,6 +575,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.IsRelabeling != that.IsRelabeling {
+		return false
+	}
+	if this.IsRetired != that.IsRetired {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1176,6 +1180,16 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRetired {
+		i--
+		if m.IsRetired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.IsRelabeling {
 		i--
@@ -2081,6 +2095,9 @@ func (m *Node) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelabelEpoch))
 	}
 	if m.IsRelabeling {
+		n += 2
+	}
+	if m.IsRetired {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3351,6 +3368,26 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRelabeling = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

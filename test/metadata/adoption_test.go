@@ -70,7 +70,7 @@ func TestRecoveryAdoptsFragmentsOnServersAddedSinceTheCopy(t *testing.T) {
 		lateNodes := added[1:4]
 		powerOffNodes(lateNodes)
 
-		f.restoreMetadata(backup)
+		f.restoreMetadata(backup, "storage-1", "storage-2", "storage-3", "storage-4", "storage-5")
 		time.Sleep(time.Minute)
 		require.Positive(t, f.refreshView().Group(0).Recovery.HorizonUnixMs)
 		require.NotZero(t, f.runClusterCheck().UnreadableObjectCount)
@@ -93,7 +93,7 @@ func TestRecoveryCopiesMovedFragmentsFromDrainingDisks(t *testing.T) {
 		f.retireStorageNodes(1, 2, 3)
 		powerOffNodes(holders)
 
-		f.restoreMetadata(backup)
+		f.restoreMetadata(backup, "storage-1", "storage-2", "storage-3")
 		f.addStorageNodes(3)
 		for _, holder := range holders {
 			require.NoError(t, admin.DrainNode(t.Context(), f.router, holder.Config.Name))

@@ -34,14 +34,15 @@ func (f *fixture) copyMetadata() *filesystem.Memory {
 }
 
 // restoreMetadata empties every metadata server, recovers the first one from backup, and starts them.
-func (f *fixture) restoreMetadata(backup *filesystem.Memory) {
+func (f *fixture) restoreMetadata(backup *filesystem.Memory, retiredNames ...string) {
 	require.NoError(f.t, f.store.Close())
 	nodes := f.listMetadataNodes()
 	for _, lost := range nodes {
 		lost.ReplaceDisk(filesystem.NewMemory())
 	}
 	nodes[0].ReplaceDisk(backup.Clone())
-	require.NoError(f.t, f.recoverMetadata(nodes[0]))
+	environment := node.Environment{FS: nodes[0].GetFileSystem(), Logger: slog.New(slog.DiscardHandler)}
+	require.NoError(f.t, node.RecoverMetadata(f.t.Context(), nodes[0].Config, nil, environment, retiredNames...))
 	f.startNodes(nodes...)
 	f.store = f.NewClient("client")
 }
@@ -96,6 +97,33 @@ func TestRecoveryFromOldCopyReturnsUnreplacedObjects(t *testing.T) {
 		result := f.runClusterCheck()
 		require.Zero(t, result.DegradedStripeCount)
 		require.EqualValues(t, 6*objectCount, result.FragmentCount, "moved fragments must be adopted in place")
+	})
+}
+
+func TestRecoveryAfterEveryStorageServerOfTheCopyWasRetired(t *testing.T) {
+	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+		f.putFullStripes("key-", 5)
+		var retiredNames []string
+		for _, retired := range f.ListNodes(config.RoleStorage) {
+			retiredNames = append(retiredNames, retired.Config.Name)
+		}
+		backup := f.copyMetadata()
+		f.addStorageNodes(6)
+		f.retireStorageNodes(1, 2, 3, 4, 5, 6)
+
+		for name, expectedMessage := range map[string]string{"absent": "does not list", "metadata-1": "holds"} {
+			environment := node.Environment{FS: backup.Clone(), Logger: slog.New(slog.DiscardHandler)}
+			err := node.RecoverMetadata(t.Context(), f.GetNode("metadata-1").Config, nil, environment, name)
+			require.ErrorContains(t, err, expectedMessage)
+		}
+		f.restoreMetadata(backup, retiredNames...)
+		time.Sleep(time.Minute)
+		f.requireContents()
+
+		// Without one co-voter, a restart needs the majority of witnesses again.
+		powerOffNodes(f.listMetadataNodes())
+		f.startNodes(f.listMetadataNodes()[:2]...)
+		f.requireContents()
 	})
 }
 

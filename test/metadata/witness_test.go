@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/simcluster"
 )
 
@@ -73,4 +75,35 @@ func TestWitnessIsCountedOnceAfterAddressReuse(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A recovered store is the only voter of every group, so no election protects against its rollback.
+// Two of its eight witnesses answer, and both have been down since before the recovery.
+func TestRolledBackRecoveredStoreNeedsAMajorityOfWitnesses(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObject("latest", 100)
+		time.Sleep(30 * time.Second)
+		nodes := f.listMetadataNodes()
+		storageNodes := f.ListNodes(config.RoleStorage)
+		powerOffNodes(nodes)
+		storageNodes[0].Kill()
+		nodes[1].ReplaceDisk(filesystem.NewMemory())
+		nodes[2].ReplaceDisk(filesystem.NewMemory())
+		require.NoError(t, f.recoverMetadata(nodes[0]))
+		snapshot := nodes[0].GetFileSystem().Clone()
+		f.startNodes(nodes[0], nodes[1])
+		f.putObject("latest", 200)
+		time.Sleep(3 * time.Minute)
+
+		powerOffNodes(storageNodes[1:])
+		nodes[1].Kill()
+		nodes[0].ReplaceDisk(snapshot)
+		f.startNodes(nodes[0], nodes[2], storageNodes[0])
+		time.Sleep(time.Minute)
+		_, err := f.NewClient("reader").Stat(t.Context(), bucketName, "latest")
+		require.ErrorIs(t, err, client.ErrUnavailable, "no running server holds the latest version")
+		f.startNodes(storageNodes[1])
+		time.Sleep(10 * time.Second)
+		require.True(t, hasQuarantine(nodes[0]))
+	})
 }
