@@ -229,7 +229,7 @@ func (s *Status) addDisks(view *clustermap.View, drainedShardCounts map[uint32]i
 		}
 	}
 	for _, disk := range view.Disks() {
-		isRebuilt := disk.IsReplaced && disk.IsOffline && s.DegradedStripeCount == 0
+		isRebuilt := disk.IsReplaced && disk.IsOffline && s.DegradedStripeCount == 0 && s.UncountedShardCount == 0
 		if disk.State == protocol.State_STATE_REMOVED || isRebuilt {
 			continue
 		}
