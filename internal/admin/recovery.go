@@ -16,19 +16,24 @@ func ConfirmRecovery(ctx context.Context, router *routing.Router, isForced bool)
 		return 0, err
 	}
 	if !isForced && (status.DegradedStripeCount > 0 || status.UncountedShardCount > 0) {
-		advice := "start every storage server, remove the objects that 'cpstore fsck' names " +
-			"once no shard is searching, and run 'cpstore status --wait 1h'"
-		if status.SearchingShardCount > 0 {
-			advice = fmt.Sprintf("%d shards are still searching for moved fragments, so remove no object yet",
-				status.SearchingShardCount)
-		}
-		return 0, fmt.Errorf("the recovery is incomplete, with %s degraded and %s unreadable stripes: %s",
-			status.FormatStripeCount(status.DegradedStripeCount),
-			status.FormatStripeCount(status.UnreadableStripeCount), advice)
+		return 0, status.newIncompleteRecoveryError()
 	}
 	request := &protocol.ConfirmRecoveryRequest{KnownEpoch: status.Epoch}
 	_, err = changeMap(ctx, router, protocol.Method_CONFIRM_RECOVERY, request)
 	return status.UnconfirmedRecoveryShardCount, err
+}
+
+// newIncompleteRecoveryError advises no removal while a search may still make an object readable.
+func (s *Status) newIncompleteRecoveryError() error {
+	advice := "start every storage server, remove the objects that 'cpstore fsck' names " +
+		"once no shard is searching, and run 'cpstore status --wait 1h'"
+	if s.SearchingShardCount > 0 {
+		advice = fmt.Sprintf("%d shards are still searching for moved fragments, so remove no object yet",
+			s.SearchingShardCount)
+	}
+	return fmt.Errorf("the recovery is incomplete, with %s degraded and %s unreadable stripes: %s",
+		s.FormatStripeCount(s.DegradedStripeCount),
+		s.FormatStripeCount(s.UnreadableStripeCount), advice)
 }
 
 // DescribeRecovery returns a notice about an unconfirmed recovery, or "" if there is none.

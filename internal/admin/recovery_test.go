@@ -1,0 +1,15 @@
+package admin
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestIncompleteRecoveryAdvisesNoRemovalDuringTheSearch(t *testing.T) {
+	status := &Status{DegradedStripeCount: 1, UnreadableStripeCount: 1}
+	require.ErrorContains(t, status.newIncompleteRecoveryError(), "remove the objects")
+	status.SearchingShardCount = 2
+	require.ErrorContains(t, status.newIncompleteRecoveryError(), "2 shards are still searching")
+	require.NotContains(t, status.newIncompleteRecoveryError().Error(), "remove the objects")
+}
