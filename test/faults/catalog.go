@@ -188,16 +188,6 @@ func (f *fault) planDuplicates() {
 	}
 }
 
-// planClockJump leaves a client's clock within the range in which the cluster accepts and resolves its write IDs.
-func (f *fault) planClockJump() {
-	targets, maxOffset := f.pickTargets(allRoles...), 10*365*24*time.Hour
-	if targets[0].Role == roleClient {
-		maxOffset = min(25*time.Minute, f.cluster.settings.WriteIDRetention.Duration/8)
-	}
-	offset := drawLogUniform(f.random, time.Second, maxOffset) * pickElement[time.Duration](f.random, -1, 1)
-	f.inject = func() error { return f.addRules(targets, func(r *rules) { r.ClockOffset = offset }) }
-}
-
 // planDiskSwap restarts a server with an empty disk, or with a copy from before the round. Next to other faults
 // the copy is some seconds old: a rollback that no reachable node has witnessed is outside the promises.
 func (f *fault) planDiskSwap(role string, isRollback bool) *host {

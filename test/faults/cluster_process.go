@@ -60,13 +60,8 @@ func newProcessCluster(options LocalOptions) (c *processCluster, err error) {
 		getAddress: func(addressIndex int) string { return fmt.Sprintf("127.0.0.1:%d", options.BasePort+addressIndex) },
 	}
 	c.servers.shape.applyTo(&c.settings)
-	c.settings.ReadLease.Duration = options.Lease
-	c.settings.StageTimeout.Duration = options.Lease
-	c.settings.RepairDelay.Duration = 2 * options.Lease
 	// Two seeds in five run long enough to cross the ID horizon.
-	if options.Seed%5 >= 3 {
-		c.settings.WriteIDRetention.Duration = 24 * options.Lease
-	}
+	shortenTimers(&c.settings, options.Lease, options.Seed%5 >= 3)
 	return c, nil
 }
 

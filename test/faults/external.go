@@ -51,6 +51,7 @@ func RunExternal(ctx context.Context, options ExternalOptions) (Report, error) {
 		ClientNames: listClientNames(clientCount), NewClientConfig: func(string) client.Config { return options.Config },
 		S3Endpoints: listEndpoints(options.Config, options.S3Addresses),
 		WorkerCount: options.WorkerCount, ThinkTime: options.ThinkTime, ColdGroupCount: 4 * options.WorkerCount,
+		MayHaveDrainedDisk: r.mayHaveDrainedDisk,
 		// The final verification reports an object that stays unreadable.
 		MayBeUnreadable: func(time.Time) bool { return options.MayLoseQuorum }, OutputDirectory: options.Directory,
 	})

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -72,7 +73,13 @@ func runSimulation(t *testing.T, seed uint64) {
 		options.Directory = filepath.Join(*outputDirectory, fmt.Sprintf("simulated-%d", seed))
 		require.NoError(t, os.MkdirAll(options.Directory, 0o700))
 	}
-	report, err := runWithFaults(t.Context(), startSimulatedCluster(t, options.getTopology()), options, 30*time.Second)
+	var lease time.Duration
+	// One seed in five has timers so short that it crosses the ID horizon.
+	if seed%5 == 4 {
+		lease = 15 * time.Second
+	}
+	target := startSimulatedCluster(t, options.getTopology(), lease)
+	report, err := runWithFaults(t.Context(), target, options, cmp.Or(lease, 30*time.Second))
 	require.NoError(t, err)
 	if options.Directory != "" {
 		encoded, err := json.Marshal(report)

@@ -123,7 +123,8 @@ func (n *nemesis) startWorkload(options Options) (err error) {
 		},
 		S3Endpoints: listEndpoints(n.cluster.newClientConfig("admin"), gatewayAddresses),
 		WorkerCount: options.WorkerCount, ThinkTime: options.ThinkTime, ColdGroupCount: 4 * options.WorkerCount,
-		MayBeUnreadable: n.mayBeUnreadable, OutputDirectory: options.Directory,
+		MayBeUnreadable: n.mayBeUnreadable, MayHaveDrainedDisk: n.mayHaveDrainedDisk,
+		OutputDirectory: options.Directory,
 	})
 	return err
 }

@@ -42,8 +42,8 @@ func newSimulatedMachine() *simulatedMachine {
 	return m
 }
 
-// startSimulatedCluster starts a cluster with the default timers.
-func startSimulatedCluster(t *testing.T, shape topology) cluster {
+// startSimulatedCluster starts a cluster. It has the default timers if lease is 0.
+func startSimulatedCluster(t *testing.T, shape topology, lease time.Duration) cluster {
 	servers := &serverList{shape: shape, directory: "/"}
 	servers.getAddress = func(addressIndex int) string { return fmt.Sprintf("host-%d:7400", addressIndex+1) }
 	machines := map[string]*simulatedMachine{}
@@ -54,6 +54,9 @@ func startSimulatedCluster(t *testing.T, shape topology) cluster {
 		options.GatewayCount = gatewayCount
 		options.TLS = shape.isTLS
 		shape.applyTo(&options.Settings)
+		if lease > 0 {
+			shortenTimers(&options.Settings, lease, true)
+		}
 		started.settings = options.Settings
 		options.FileSystems = map[string]*filesystem.Memory{}
 		options.ConfigureServer = func(server *config.Server) {

@@ -59,7 +59,9 @@ func (n *nemesis) listServers() []*host {
 func (n *nemesis) injectFaults(ctx context.Context, duration time.Duration) {
 	const minRoundCount = 10
 	deadline := time.Now().Add(duration)
+	var lastingClock lastingClockFault
 	for roundCount := 0; (time.Now().Before(deadline) || roundCount < minRoundCount) && ctx.Err() == nil && !n.workload.HasViolation(); roundCount++ {
+		n.advanceLastingClockFault(&lastingClock, duration)
 		// One round in eight outlasts the read lease and the stage timeout, and half of those the repair delay.
 		n.runRound(n.random.IntN(8) == 0 && time.Now().Before(deadline))
 		n.recoverCluster()

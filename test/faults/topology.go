@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
@@ -65,6 +66,16 @@ func (t topology) applyTo(settings *config.Settings) {
 	settings.ParityFragments = t.parityFragments
 	if t.rackCount > 0 {
 		settings.MaxFragmentsPerRack = t.parityFragments
+	}
+}
+
+// shortenTimers scales the timers of settings to a read lease and stage timeout of lease.
+func shortenTimers(settings *config.Settings, lease time.Duration, includesRetention bool) {
+	settings.ReadLease.Duration = lease
+	settings.StageTimeout.Duration = lease
+	settings.RepairDelay.Duration = 2 * lease
+	if includesRetention {
+		settings.WriteIDRetention.Duration = 24 * lease
 	}
 }
 

@@ -90,6 +90,8 @@ const (
 	Listing         Promise = "listing"
 	Healing         Promise = "healing"
 	Progress        Promise = "progress"
+	// ClockTolerance means that the wrong clock of one server makes no valid write fail.
+	ClockTolerance Promise = "clock-tolerance"
 	// Contract covers undocumented errors and crashes.
 	Contract Promise = "contract"
 	// Undecided means that a check could not be completed, which is never a pass.

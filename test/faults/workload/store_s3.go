@@ -20,10 +20,12 @@ import (
 )
 
 const (
-	s3MinPartBytes  = 5 << 20
-	writeIDHeader   = "X-Cpstore-Write-Id"
-	versionHeader   = "X-Cpstore-Version"
-	ifVersionHeader = "X-Cpstore-If-Version"
+	// maxToleratedSkew is the limit of Signature Version 4, less the time that a request may be in transit.
+	maxToleratedSkew = 15*time.Minute - 2*longTimeout
+	s3MinPartBytes   = 5 << 20
+	writeIDHeader    = "X-Cpstore-Write-Id"
+	versionHeader    = "X-Cpstore-Version"
+	ifVersionHeader  = "X-Cpstore-If-Version"
 )
 
 // errRangeRefused is status 412 for a range that could continue a read of another version.
@@ -64,7 +66,9 @@ func (s s3Store) start(ctx context.Context, call s3Request) (*http.Response, err
 	if call.size > 0 {
 		request.Body = io.NopCloser(call.body)
 	}
-	s.signer.Sign(request, sigv4.UnsignedPayload, s.wallClock())
+	signingTime := s.wallClock()
+	isClientSkewed := time.Since(signingTime).Abs() > maxToleratedSkew
+	s.signer.Sign(request, sigv4.UnsignedPayload, signingTime)
 	response, err := s.transport.RoundTrip(request.WithContext(ctx))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", client.ErrOutcomeUnknown, target.Host, err)
@@ -74,6 +78,9 @@ func (s s3Store) start(ctx context.Context, call s3Request) (*http.Response, err
 	}
 	defer response.Body.Close()
 	detail, err := io.ReadAll(response.Body)
+	if isClientSkewed && strings.Contains(string(detail), "RequestTimeTooSkewed") {
+		return nil, fmt.Errorf("%w: the client's own clock is wrong", client.ErrUnavailable)
+	}
 	cause := classifyResponse(call.method, response.StatusCode, string(detail))
 	if err != nil {
 		cause = client.ErrOutcomeUnknown

@@ -34,6 +34,8 @@ type Options struct {
 	ColdGroupCount int
 	// MayBeUnreadable reports whether more than m storage servers may have failed a read that began at start.
 	MayBeUnreadable func(start time.Time) bool
+	// MayHaveDrainedDisk reports whether a disk may be draining or removed, which expires the data staged on it.
+	MayHaveDrainedDisk func() bool
 	// OutputDirectory, if set, receives each history that has a violation.
 	OutputDirectory string
 }
@@ -48,6 +50,7 @@ type Workload struct {
 	// Each of these bounds the calls of one kind that run beside the workers.
 	slowReadSlots, heldPutSlots, waitSlots, sequenceSlots, retirementSlots chan struct{}
 
+	wrongClocks    wrongClocks
 	lastCommitTime atomic.Int64
 	burstCallCount atomic.Int64
 	// burstStarted is closed and replaced by each burst.
@@ -66,6 +69,7 @@ func Start(options Options) (*Workload, error) {
 		slowReadSlots: newSlots(), heldPutSlots: newSlots(), waitSlots: newSlots(), retirementSlots: newSlots(),
 		sequenceSlots: newSlots(), buckets: newBucketSet(options),
 	}
+	w.wrongClocks.faultCountsByName = map[string]int{}
 	w.keys.hotBuckets = w.buckets.listHotBuckets()
 	w.burstStarted.Store(new(make(chan struct{})))
 	for index := range w.sessions {

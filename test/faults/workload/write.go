@@ -6,7 +6,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing/iotest"
 	"time"
@@ -164,6 +163,7 @@ func (w *Workload) sendWrite(ctx context.Context, target store, request write) h
 	default:
 		operation.Version, err = target.put(ctx, request.key, source, options)
 	}
+	w.checkAttemptExpiry(time.UnixMilli(operation.CallUnixMs), err)
 	return w.recordWrite(request.key, request.getVariant(), operation, err)
 }
 
@@ -174,11 +174,6 @@ func isAnyOf(err error, targets ...error) bool {
 // isUnavailable reports an error that any fault or timeout may cause.
 func isUnavailable(err error) bool {
 	return isAnyOf(err, client.ErrUnavailable, client.ErrClosed, context.DeadlineExceeded, context.Canceled)
-}
-
-// isClockRefusal reports the refusal of an ID from the future.
-func isClockRefusal(err error) bool {
-	return err != nil && strings.Contains(err.Error(), "ahead of the metadata server")
 }
 
 // recordWrite ends a try. It takes each error at its documented meaning.
@@ -212,6 +207,7 @@ func (w *Workload) recordWrite(k *key, variant string, operation history.Operati
 
 func (w *Workload) recordWriteCall(k *key, variant string, operation history.Operation, err error) {
 	w.checkBucketAbsence(k.group.bucket, operation.Call, err)
+	w.checkTimeRefusal(k, operation, err)
 	w.recordCall(k, variant, operation, err)
 	isFirstReply := k.trackWrite(operation)
 	if isFirstReply && !hasCompleteOutcome(operation) && !k.hasDerivedWriteIDs {
@@ -267,6 +263,7 @@ func (w *Workload) runHeldPut(random *rand.Rand, request write, hold time.Durati
 	ctx, cancel := context.WithTimeout(caller.ctx, longTimeout)
 	defer cancel()
 	operation := w.startCall(request.Operation, caller.native)
+	stageTime := time.Now()
 	staged, err := caller.native.Stage(ctx, request.key.getBucketName(), request.key.name, request.newSource(), request.getPutOptions())
 	if err != nil || hold < 0 || !w.sleep(hold) {
 		w.recordWrite(request.key, "abandoned put", operation, errors.Join(errSourceFailed, err))
@@ -282,6 +279,7 @@ func (w *Workload) runHeldPut(random *rand.Rand, request write, hold time.Durati
 		info, err := staged.Commit(ctx, client.CommitOptions{})
 		cancel()
 		operation.Version = info.Version
+		w.checkAttemptExpiry(stageTime, err)
 		if w.recordWrite(request.key, variant, operation, err) == history.Committed {
 			ctx, cancel = context.WithTimeout(caller.ctx, longTimeout)
 			_, _ = w.readObject(ctx, caller.native, request.key, nil) // The result is in the history.
