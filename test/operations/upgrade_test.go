@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -26,6 +27,8 @@ const (
 	repositoryDirectory = "../.."
 	// callsPerStep is the least load that each combination of releases receives.
 	callsPerStep = 600
+	// comparisonTime covers three of the comparisons by which replicas at Revision1 detect a divergence.
+	comparisonTime = 30 * time.Second
 )
 
 var alarmingLogLine = regexp.MustCompile(`(?im)^.*(level=ERROR|quarantin|diverge|panic).*$`)
@@ -65,6 +68,7 @@ func TestRollingUpgrade(t *testing.T) {
 		checkStep()
 	}
 	d.waitUntil(func(t *assert.CollectT) { assert.Equal(t, protocol.Revision1, d.getRevision()) })
+	revisionTime := time.Now()
 	for _, name := range d.listNames(config.RoleStorage) {
 		t.Log("upgrade", name)
 		d.restartNode(name)
@@ -77,6 +81,8 @@ func TestRollingUpgrade(t *testing.T) {
 		s3Client.addGateway(d.getServer(name).Address)
 		checkStep()
 	}
+	time.Sleep(comparisonTime - time.Since(revisionTime))
+	d.waitUntilHealthy()
 	load.stop()
 
 	// Each restart moves the server's leaderships, so that other replicas give the answers.
