@@ -7,7 +7,7 @@ type substitution struct{ path, original, replacement string }
 
 type mutant struct {
 	name string
-	// faultKinds limits the faults to those against which the mechanism protects.
+	// faultKinds limits the faults to those against which the mechanism protects. Empty means the default mix.
 	faultKinds string
 	// The flags of TestSimulatedCluster and of `cpfault local` follow the common ones, and override them.
 	simulatedFlags, processFlags []string
@@ -93,6 +93,55 @@ var mutants = []mutant{
 				"internal/membership/member.go",
 				"if node.StoreId == m.host.StoreID() {", "if node.Name == m.options.Node.Name {",
 			},
+		},
+	},
+	{
+		name:             "bucket-incarnations",
+		expectedPromises: []history.Promise{history.ExactlyOnce, history.Monotonicity, history.Linearizability},
+		substitutions: []substitution{
+			{"internal/control/bucket.go", "(tombstone != nil) && !tombstone.IsIdRetired", "false"},
+			{"internal/shard/outcome.go", "t.checkBucket(); err != nil {", "t.checkBucket(); false {"},
+		},
+	},
+	{
+		name:             "invocation-id-trust",
+		expectedPromises: []history.Promise{history.Linearizability},
+		substitutions: []substitution{
+			{"internal/s3/user_agent.go", `return findProduct(userAgent, prefix) != ""`, "return true"},
+		},
+	},
+	{
+		name:             "cluster-time",
+		expectedPromises: []history.Promise{history.ClockTolerance},
+		substitutions:    []substitution{{"internal/agent/clock.go", "\t\tnow = clusterTime\n", ""}},
+	},
+	{
+		name:           "collector-capacity",
+		faultKinds:     "contention",
+		simulatedFlags: []string{"-duration=0s", "-shards=256"},
+		// With the usual lease of 2 s the collector would run 100 times as often as in production.
+		processFlags:     []string{"--duration=0s", "--shards=256", "--workers=4", "--lease=20s"},
+		expectedPromises: []history.Promise{history.Reclamation},
+		// As in v0.1.0, a failed condition queues no delete, and a round handles and counts an equal share of 2^20
+		// fragments for each shard.
+		substitutions: []substitution{
+			{"internal/shard/refused.go", "if t.getRevision() < protocol.Revision1 {", "if true {"},
+			{
+				"internal/storage/collector.go",
+				"now := c.store.GetUptime()", "now := c.store.GetUptime(); counts := map[uint32]uint32{}",
+			},
+			{"internal/storage/collector.go", "age := now.Sub(fragment.Since)", `age := now.Sub(fragment.Since)
+				shardID := r.getShardID(fragment.ID)
+				counts[shardID]++
+				if counts[shardID] > (1<<20)/r.settings.ShardCount {
+					r.hasOpenQuestion[shardID] = true
+					continue
+				}`},
+			{"internal/storage/collector.go", "summary.fragmentCount += uint64(len(page))", `
+				summary.fragmentCount += uint64(len(page))
+				if view := c.disk.options.Router.View(); view != nil {
+					summary.fragmentCount = min(summary.fragmentCount, (1<<20)/uint64(view.Settings().ShardCount))
+				}`},
 		},
 	},
 	{
