@@ -56,6 +56,13 @@ func (w *Workload) checkBucketAbsence(checked *bucket, call int64, err error) {
 	}
 }
 
+// restoreBucketAfterStop creates a bucket that callErr reports as absent, once its bucketDeleter no longer does.
+func (w *Workload) restoreBucketAfterStop(restored *bucket, callErr error) {
+	if errors.Is(callErr, client.ErrBucketNotFound) && w.isStopped() {
+		_ = w.sessions[0].Load().createBucketIfAbsent(restored) // The caller's next call repeats it.
+	}
+}
+
 func (d *bucketDeleter) run() {
 	stageTimeout := d.options.Settings.StageTimeout.Duration
 	for {

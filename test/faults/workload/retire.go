@@ -62,8 +62,9 @@ func (w *Workload) settleBeforeExpiry(k *key, writeID client.WriteID) {
 		for w.sleep(retention / 16); !k.isSettled(writeID) && time.Now().Before(deadline); time.Sleep(rand.N(time.Second)) {
 			caller := w.sessions[rand.IntN(len(w.sessions))].Load()
 			ctx, cancel := context.WithTimeout(caller.ctx, longTimeout)
-			_ = w.resolveWrite(ctx, caller.native, k, writeID) // The loop repeats it.
+			err := w.resolveWrite(ctx, caller.native, k, writeID)
 			cancel()
+			w.restoreBucketAfterStop(k.group.bucket, err)
 		}
 	})
 }
@@ -133,10 +134,7 @@ func (w *Workload) finishGroups(groups []*group, finish func(*rand.Rand, *group)
 			random := rand.New(rand.NewPCG(w.options.Seed, uint64(index)))
 			err := w.retryFinalCall(func() error {
 				err := finish(random, remaining)
-				if errors.Is(err, client.ErrBucketNotFound) {
-					// A deletion with an unknown outcome has taken effect.
-					err = errors.Join(err, w.pickSession(random).createBucketIfAbsent(remaining.bucket))
-				}
+				w.restoreBucketAfterStop(remaining.bucket, err)
 				return err
 			})
 			if err == nil {

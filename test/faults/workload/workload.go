@@ -115,6 +115,15 @@ func (w *Workload) Close() {
 	}
 }
 
+func (w *Workload) isStopped() bool {
+	select {
+	case <-w.stopped:
+		return true
+	default:
+		return false
+	}
+}
+
 // sleep reports whether the workload is still running.
 func (w *Workload) sleep(duration time.Duration) bool {
 	select {
@@ -136,12 +145,7 @@ func forkRandom(random *rand.Rand) *rand.Rand {
 
 func (w *Workload) runWorker(random *rand.Rand) {
 	zipf := rand.NewZipf(random, zipfExponent, 1, keysPerGroup-1)
-	for {
-		select {
-		case <-w.stopped:
-			return
-		default:
-		}
+	for !w.isStopped() {
 		if burstStarted := *w.burstStarted.Load(); w.options.ThinkTime > 0 && w.burstCallCount.Add(-1) < 0 {
 			select {
 			case <-time.After(time.Duration(random.ExpFloat64() * float64(w.options.ThinkTime))):
