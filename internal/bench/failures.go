@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
 )
@@ -68,9 +69,13 @@ func (s failureSet) merge(other failureSet) {
 	}
 }
 
-// reportFailure records a failed operation of the load, and returns kindRefused or kindFailed.
-func (g *generator) reportFailure(kind operationKind, err error) operationKind {
+// reportFailure records an operation of the load that failed after latency, and returns kindRefused or kindFailed.
+func (g *generator) reportFailure(kind operationKind, latency time.Duration, err error) operationKind {
 	cause := classifyFailure(err)
+	// The timeout of a stripe transfer matches only client.ErrUnavailable.
+	if cause.isRefusal && (latency >= g.getRequestTimeout()) {
+		cause = classifyFailure(context.DeadlineExceeded)
+	}
 	name := kindNames[kind] + "/" + cause.name
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -110,3 +110,27 @@ func TestFairnessCountsStarvedWriters(t *testing.T) {
 	expected := &Fairness{WriterCount: 4, StarvedWriterCount: 2, MedianSwapCount: 6, MaxSwapCount: 6, JainIndex: 0.5}
 	require.Equal(t, expected, computeFairness([]int64{6, 0, 6, 0}))
 }
+
+func TestUnavailableAfterTheRequestTimeoutIsNotARefusal(t *testing.T) {
+	result := measureInVirtualTime(t, Options{Rate: 1000, Duration: time.Second}, func(context.Context) error {
+		time.Sleep(client.DefaultTimeout)
+		return client.ErrUnavailable
+	})
+	require.Zero(t, result.RefusalCount)
+	require.Positive(t, result.ErrorsByKind["get/timeout"])
+}
+
+func TestLateGeneratorCountsItsDelayAndWarns(t *testing.T) {
+	options := Options{Workload: "peak", Rate: 100, Duration: SteadyStateDuration}
+	require.NoError(t, options.Complete())
+	synctest.Test(t, func(t *testing.T) {
+		serve := func(context.Context) error { return nil }
+		startTime := time.Now().Add(-5 * time.Second)
+		report, err := MeasureExternal(t.Context(), options, startTime, ExternalOperations{Put: serve, Get: serve})
+		require.NoError(t, err)
+		result := Summarize(options, []*Report{report})
+		require.InEpsilon(t, 4700, result.GetP99Ms, 0.1)
+		require.Len(t, result.Warnings, 1)
+		require.Contains(t, result.Warnings[0], "send delay")
+	})
+}

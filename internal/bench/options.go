@@ -170,6 +170,10 @@ func (o *Options) computeOpenLoopConcurrency() int {
 	return min(limit*o.GeneratorCount, maxConcurrency)
 }
 
+func (o *Options) getRequestTimeout() time.Duration {
+	return cmp.Or(o.Config.Timeout, client.DefaultTimeout)
+}
+
 func (o *Options) isOpenLoop() bool { return (o.Rate > 0) || (len(o.Schedule) > 0) }
 
 // getSchedule returns the schedule of an open-loop phase that lasts for duration.

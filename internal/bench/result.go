@@ -35,7 +35,7 @@ type Result struct {
 	Errors         []string         `json:"errors,omitempty"`
 	Refusals       []string         `json:"refusals,omitempty"`
 	Violations     []string         `json:"violations,omitempty"`
-	// Warnings lists the reasons why the figures do not describe a steady state.
+	// Warnings lists the reasons why the figures do not describe a steady state at the scheduled rate.
 	Warnings []string `json:"warnings,omitempty"`
 	Timeline []Second `json:"-"`
 }

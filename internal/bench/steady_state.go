@@ -1,14 +1,11 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"slices"
 	"time"
-
-	"github.com/curlew-genomics/cpstore/client"
 )
 
 const (
@@ -32,7 +29,7 @@ func (g *generator) queryReclamationDelay() (time.Duration, error) {
 		return 0, err
 	}
 	defer router.Close()
-	ctx, cancel := context.WithTimeout(g.ctx, cmp.Or(g.Config.Timeout, client.DefaultTimeout))
+	ctx, cancel := context.WithTimeout(g.ctx, g.getRequestTimeout())
 	defer cancel()
 	view, err := router.WaitForView(ctx, 1)
 	if err != nil {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -31,7 +32,7 @@ func Summarize(options Options, reports []*Report) *Result {
 		Errors:                 slices.Sorted(maps.Values(merged.Errors.Examples)),
 		Refusals:               slices.Sorted(maps.Values(merged.Refusals.Examples)),
 		Violations:             merged.Violations,
-		Warnings:               reports[0].Warnings,
+		Warnings:               slices.Concat(reports[0].Warnings, sum.checkSendDelay()),
 	}
 	result.rankGenerators(reports)
 	for _, measured := range merged.Phases {
@@ -78,6 +79,16 @@ func (r *Report) computeTotals() totals {
 		sum.usage.Machine += measured.CPU.Machine
 	}
 	return sum
+}
+
+// checkSendDelay returns a warning if the generators started an open loop's operations late.
+func (t totals) checkSendDelay() []string {
+	const maxSendDelayMs = 100
+	delayMs := t.withDrain.Latencies[kindSend].getQuantileMs(0.99)
+	if delayMs <= maxSendDelayMs {
+		return nil
+	}
+	return []string{fmt.Sprintf("the generators did not offer the scheduled rate: send delay p99 is %.0f ms", delayMs)}
 }
 
 func (t totals) computeFigures() Figures {

@@ -55,7 +55,7 @@ func (w *worker) pickStore() store {
 func (w *worker) record(kind operationKind, byteCount int64, err error) {
 	now := w.getTime()
 	if err != nil {
-		kind = w.reportFailure(kind, err)
+		kind = w.reportFailure(kind, time.Duration(now-w.intendedStart), err)
 		byteCount = 0
 	}
 	w.samples = append(w.samples, sample{kind: kind, start: w.intendedStart, end: now, byteCount: byteCount})

@@ -26,7 +26,7 @@ func runContention(g *generator) error {
 		readers.Go(func() {
 			for !isFinished.Load() && g.ctx.Err() == nil {
 				if _, _, err := reader.getWithPause(keys.pickKey(), g.ReaderPause); err != nil {
-					g.reportFailure(kindGet, err)
+					g.reportError(err)
 				} else {
 					g.addCount("reader_get_count", 1)
 				}
