@@ -15,6 +15,10 @@ were draining, and with three such servers of eight no stripe could be placed.
 The last one is built, and its gap is closed: such a store registers under a new disk ID. No shard names that ID, so the collector
 deletes its old fragments. `TestWritesResumeAfterDataDirectoriesAreMountedAgain` remounts in each of the states.
 
+That test failed intermittently. Repair and rebalancing filled the three empty directories, sometimes with three fragments of one stripe, which the
+remount then hid. They now put at most m fragments of a stripe on disks whose predecessor is still in the map. For repair this is only a preference:
+a hard limit would stop a small cluster in which three disks really were replaced in turn. Puts have no such limit.
+
 ## Labels
 
 A label could not change once a node held data, so a mistyped rack was permanent. Accepting the change is not enough, since stripes

@@ -156,7 +156,10 @@ func (l *leader) planMove(stripe *protocol.Stripe, excessBytes map[uint32]float6
 	if excessBytes[sourceID] <= size/2 {
 		return nil
 	}
-	targetID, isFound := l.pickTarget(stripe.DiskIds, sourceIndex, func(diskID uint32) bool { return -excessBytes[diskID] <= size/2 })
+	topology := l.topology.Load()
+	targetID, isFound := l.pickTarget(stripe.DiskIds, sourceIndex, func(diskID uint32) bool {
+		return -excessBytes[diskID] <= size/2 || topology.exceedsProvisionalLimit(stripe.DiskIds, sourceIndex, diskID)
+	})
 	if !isFound {
 		return nil
 	}

@@ -143,7 +143,7 @@ func (l *leader) planRepair(health stripeHealth) *protocol.ReplaceFragments {
 			if !fragments.hasIndex(fragmentIndex) {
 				continue
 			}
-			if diskID, isFound := l.pickTarget(diskIDs, fragmentIndex, nil); isFound {
+			if diskID, isFound := l.pickRepairTarget(diskIDs, fragmentIndex); isFound {
 				diskIDs[fragmentIndex] = diskID
 				plan.FragmentIndexes, plan.DiskIds = append(plan.FragmentIndexes, uint32(fragmentIndex)), append(plan.DiskIds, diskID)
 			}

@@ -34,6 +34,7 @@ type topology struct {
 	health map[uint32]diskHealth
 	// hasUnhealthyDisk ignores removed disks, which no stripe references.
 	hasUnhealthyDisk bool
+	provisionalDisks diskSet
 	// relabelEpoch is the latest change of a failure domain that stripes may not yet obey, or 0.
 	relabelEpoch        uint64
 	metadataServerCount int
@@ -48,6 +49,7 @@ func newTopology(view *clustermap.View) *topology {
 		t.health[disk.Id] = health
 		t.hasUnhealthyDisk = t.hasUnhealthyDisk || (health != diskHealth{} && state != protocol.State_STATE_REMOVED)
 	}
+	t.provisionalDisks = findProvisionalDisks(view)
 	serverCounts := map[protocol.Role]int{}
 	for _, node := range view.Nodes() {
 		if node.State == protocol.State_STATE_ACTIVE {

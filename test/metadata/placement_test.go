@@ -19,6 +19,24 @@ func (f *fixture) requireHealthWithin(timeout time.Duration) {
 	require.NoError(f.t, err)
 }
 
+// runWithoutMounts restarts storage servers without their data_directory mounted, with a pause of interval
+// after each. After duration, it restarts all of them at once with their mounts.
+func (f *fixture) runWithoutMounts(serverCount int, interval, duration time.Duration) {
+	mounted := map[*simcluster.Node]*filesystem.Memory{}
+	for _, storage := range f.ListNodes(config.RoleStorage)[:serverCount] {
+		require.NoError(f.t, storage.Shutdown())
+		mounted[storage] = storage.GetFileSystem()
+		storage.ReplaceDisk(filesystem.NewMemory())
+		f.startNodes(storage)
+		time.Sleep(interval)
+	}
+	time.Sleep(duration)
+	for storage, fileSystem := range mounted {
+		storage.ReplaceDisk(fileSystem)
+	}
+	f.startNodes(f.ListNodes(config.RoleStorage)[:serverCount]...)
+}
+
 // Storage servers start once without their data_directory mounted, and later again with it.
 func TestWritesResumeAfterDataDirectoriesAreMountedAgain(t *testing.T) {
 	for _, absence := range []struct {
@@ -26,20 +44,9 @@ func TestWritesResumeAfterDataDirectoriesAreMountedAgain(t *testing.T) {
 		duration    time.Duration
 	}{{3, 10 * time.Second}, {3, 20 * time.Minute}, {2, 10*time.Minute + 5*time.Second}, {2, 20 * time.Minute}} {
 		t.Run(fmt.Sprint(absence.serverCount, " servers for ", absence.duration), func(t *testing.T) {
-			runSimulation(t, func(options *simcluster.Options) { options.StorageCount = 8 }, func(t *testing.T, f *fixture) {
+			runSimulation(t, func(options *simcluster.Options) { options.StorageCount = 8 }, func(_ *testing.T, f *fixture) {
 				f.putFullStripes("before-", 20)
-				mounted := map[*simcluster.Node]*filesystem.Memory{}
-				for _, storage := range f.ListNodes(config.RoleStorage)[:absence.serverCount] {
-					require.NoError(t, storage.Shutdown())
-					mounted[storage] = storage.GetFileSystem()
-					storage.ReplaceDisk(filesystem.NewMemory())
-					f.startNodes(storage)
-				}
-				time.Sleep(absence.duration)
-				for storage, fileSystem := range mounted {
-					storage.ReplaceDisk(fileSystem)
-					f.startNodes(storage)
-				}
+				f.runWithoutMounts(absence.serverCount, 0, absence.duration)
 				time.Sleep(30 * time.Second)
 				f.requireHealthWithin(10 * time.Minute)
 
@@ -47,6 +54,29 @@ func TestWritesResumeAfterDataDirectoriesAreMountedAgain(t *testing.T) {
 				f.GetNode("storage-7").Kill()
 				f.GetNode("storage-8").Kill()
 				f.putFullStripes("after-", 5)
+				f.requireContents()
+			})
+		})
+	}
+}
+
+// The remount hides what was moved to the empty directories, which must therefore be at most m fragments of a stripe.
+func TestRemountHidesAtMostTheParityOfAStripe(t *testing.T) {
+	for mover, test := range map[string]struct {
+		serverCount, objectCount int
+		interval, duration       time.Duration
+	}{"repair": {4, 100, 5 * time.Second, 0}, "rebalance": {3, 40, 0, 3 * time.Minute}} {
+		configure := func(options *simcluster.Options) {
+			options.StorageCount = 8
+			// Only a shard without a degraded stripe rebalances.
+			options.Settings.ShardCount = 16
+			options.Settings.RepairDelay.Duration = 30 * time.Second
+		}
+		t.Run(mover, func(t *testing.T) {
+			runSimulation(t, configure, func(_ *testing.T, f *fixture) {
+				f.putFullStripes("key-", test.objectCount)
+				f.runWithoutMounts(test.serverCount, test.interval, test.duration)
+				time.Sleep(30 * time.Second)
 				f.requireContents()
 			})
 		})
