@@ -105,7 +105,7 @@ var mutants = []mutant{
 	},
 	{
 		name:             "invocation-id-trust",
-		expectedPromises: []history.Promise{history.Linearizability},
+		expectedPromises: []history.Promise{history.ExactlyOnce, history.Linearizability},
 		substitutions: []substitution{
 			{"internal/s3/user_agent.go", `return findProduct(userAgent, prefix) != ""`, "return true"},
 		},

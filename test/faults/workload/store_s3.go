@@ -124,6 +124,8 @@ func classifyResponse(method string, statusCode int, body string) error {
 		return client.ErrNotFound
 	case strings.Contains(body, client.ErrWriteAborted.Error()):
 		return client.ErrWriteAborted
+	case strings.Contains(body, client.ErrWriteIDConflict.Error()):
+		return client.ErrWriteIDConflict
 	case strings.Contains(body, "NoSuchBucket"):
 		return client.ErrBucketNotFound
 	case strings.Contains(body, "NoSuchUpload"):

@@ -190,6 +190,9 @@ func (w *Workload) recordWrite(k *key, variant string, operation history.Operati
 		}
 	case errors.Is(err, client.ErrWriteAborted):
 		operation.Result = history.Aborted
+	case errors.Is(err, client.ErrWriteIDConflict):
+		operation.Result = history.Refused
+		w.AddViolation(history.ExactlyOnce, "%s of %s was taken for a retry of another write: %v", variant, k.name, err)
 	case errors.Is(err, errSourceFailed):
 		operation.Result = history.Refused
 	case isAnyOf(err, client.ErrOutcomeUnknown, client.ErrWriteIDExpired):
