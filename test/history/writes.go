@@ -99,7 +99,8 @@ func orderCommits(writes []Operation) ([]Operation, *Violation) {
 	for index, commit := range commits {
 		switch {
 		case commit.IsWriteOnce && index > firstPutIndex:
-			return nil, NewViolation(OneWinner, "write ID %s committed version %d of a write-once key that had version %d",
+			return nil, NewViolation(OneWinner,
+				"write ID %s committed version %d of a write-once key that had version %d",
 				commit.WriteID, commit.Version, commits[firstPutIndex].Version)
 		case commit.Version == lastVersion:
 			return nil, NewViolation(Linearizability, "write ID %s got version %d, which is not unique", commit.WriteID, commit.Version)

@@ -11,8 +11,8 @@ import (
 type store interface {
 	getName() string
 	put(ctx context.Context, k *key, source io.Reader, options client.PutOptions) (version uint64, err error)
-	// putParts writes a multipart upload. It leaves the upload behind after a failure.
-	putParts(ctx context.Context, k *key, parts []*io.SectionReader, options client.PutOptions) (version uint64, err error)
+	// putParts writes a multipart upload and returns its version. It leaves the upload behind after a failure.
+	putParts(ctx context.Context, k *key, parts []*io.SectionReader, options client.PutOptions) (uint64, error)
 	remove(ctx context.Context, k *key, options client.DeleteOptions) (client.Outcome, error)
 	// open selects the whole object if byteRange is nil.
 	open(ctx context.Context, k *key, byteRange *client.Range) (client.ObjectInfo, io.ReadCloser, error)
@@ -42,14 +42,17 @@ func (s nativeStore) put(ctx context.Context, k *key, source io.Reader, options 
 	return info.Version, err
 }
 
-func (s nativeStore) putParts(ctx context.Context, k *key, parts []*io.SectionReader, options client.PutOptions) (uint64, error) {
+func (s nativeStore) putParts(
+	ctx context.Context, k *key, parts []*io.SectionReader, options client.PutOptions,
+) (uint64, error) {
 	upload, err := s.CreateUpload(ctx, k.getBucketName(), k.name, client.UploadOptions{})
 	if err != nil {
 		return 0, err
 	}
 	finished := make([]client.PartInfo, len(parts))
 	for index, part := range parts {
-		staged, err := s.StagePart(ctx, k.getBucketName(), k.name, upload.UploadID, index+1, part, client.PartOptions{Size: part.Size()})
+		staged, err := s.StagePart(ctx, k.getBucketName(), k.name, upload.UploadID, index+1, part,
+			client.PartOptions{Size: part.Size()})
 		if err == nil {
 			finished[index], err = staged.Finish(ctx, client.CommitOptions{})
 		}
@@ -57,7 +60,8 @@ func (s nativeStore) putParts(ctx context.Context, k *key, parts []*io.SectionRe
 			return 0, err
 		}
 	}
-	info, err := s.CompleteUpload(ctx, k.getBucketName(), k.name, upload.UploadID, finished, client.CompleteOptions{Identity: options.Identity, Condition: options.Condition})
+	info, err := s.CompleteUpload(ctx, k.getBucketName(), k.name, upload.UploadID, finished,
+		client.CompleteOptions{Identity: options.Identity, Condition: options.Condition})
 	return info.Version, err
 }
 
@@ -66,7 +70,9 @@ func (s nativeStore) remove(ctx context.Context, k *key, options client.DeleteOp
 	return s.Delete(ctx, k.getBucketName(), k.name, options)
 }
 
-func (s nativeStore) open(ctx context.Context, k *key, byteRange *client.Range) (client.ObjectInfo, io.ReadCloser, error) {
+func (s nativeStore) open(
+	ctx context.Context, k *key, byteRange *client.Range,
+) (client.ObjectInfo, io.ReadCloser, error) {
 	reader, err := s.Get(ctx, k.getBucketName(), k.name, client.GetOptions{Range: byteRange})
 	if err != nil {
 		return client.ObjectInfo{}, nil, err

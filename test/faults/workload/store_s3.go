@@ -167,17 +167,23 @@ func (s s3Store) put(ctx context.Context, k *key, source io.Reader, options clie
 	})
 }
 
-func (s s3Store) putParts(ctx context.Context, k *key, parts []*io.SectionReader, options client.PutOptions) (uint64, error) {
+func (s s3Store) putParts(
+	ctx context.Context, k *key, parts []*io.SectionReader, options client.PutOptions,
+) (uint64, error) {
 	var upload struct {
 		ID string `xml:"UploadId"`
 	}
-	if _, err := s.send(ctx, s3Request{method: http.MethodPost, path: k.getPath(), query: url.Values{"uploads": {""}}, document: &upload}); err != nil {
+	path := k.getPath()
+	creation := s3Request{method: http.MethodPost, path: path, query: url.Values{"uploads": {""}}, document: &upload}
+	_, err := s.send(ctx, creation)
+	if err != nil {
 		return 0, err
 	}
 	document := "<CompleteMultipartUpload>"
 	for index, part := range parts {
 		query := url.Values{"uploadId": {upload.ID}, "partNumber": {strconv.Itoa(index + 1)}}
-		header, err := s.send(ctx, s3Request{method: http.MethodPut, path: k.getPath(), query: query, body: part, size: part.Size()})
+		call := s3Request{method: http.MethodPut, path: path, query: query, body: part, size: part.Size()}
+		header, err := s.send(ctx, call)
 		if err != nil {
 			return 0, err
 		}
@@ -185,7 +191,7 @@ func (s s3Store) putParts(ctx context.Context, k *key, parts []*io.SectionReader
 	}
 	body := strings.NewReader(document + "</CompleteMultipartUpload>")
 	return s.sendWrite(ctx, s3Request{
-		method: http.MethodPost, path: k.getPath(), query: url.Values{"uploadId": {upload.ID}},
+		method: http.MethodPost, path: path, query: url.Values{"uploadId": {upload.ID}},
 		header: s.newWriteHeader(options.Identity, options.Condition), body: body, size: body.Size(),
 	})
 }

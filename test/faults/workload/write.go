@@ -151,7 +151,8 @@ func (w *Workload) sendWrite(ctx context.Context, target store, request write) h
 	switch source := request.newSource(); {
 	case request.Kind == history.Delete:
 		var outcome client.Outcome
-		outcome, err = target.remove(ctx, request.key, client.DeleteOptions{Identity: options.Identity, Condition: options.Condition})
+		deleteOptions := client.DeleteOptions{Identity: options.Identity, Condition: options.Condition}
+		outcome, err = target.remove(ctx, request.key, deleteOptions)
 		operation.Version, operation.PreviousVersion = outcome.Version, outcome.PreviousVersion
 		operation.HasPreviousVersion = outcome.Kind == client.OutcomeCommitted
 	case request.partSize > 0:
@@ -267,7 +268,8 @@ func (w *Workload) runHeldPut(random *rand.Rand, request write, hold time.Durati
 	defer cancel()
 	operation := w.startCall(request.Operation, caller.native)
 	stageTime := time.Now()
-	staged, err := caller.native.Stage(ctx, request.key.getBucketName(), request.key.name, request.newSource(), request.getPutOptions())
+	staged, err := caller.native.Stage(ctx, request.key.getBucketName(), request.key.name, request.newSource(),
+		request.getPutOptions())
 	if err != nil || hold < 0 || !w.sleep(hold) {
 		w.recordWrite(request.key, "abandoned put", operation, errors.Join(errSourceFailed, err))
 		return
