@@ -1040,11 +1040,377 @@ func (x *ReportFragmentsRequest) GetFragmentIds() []byte {
 	return nil
 }
 
+// ProvisionalStripes is the provisional reply to LOOKUP and FORWARD_LOOKUPS. Its sender has not yet confirmed
+// that it leads, so it may be stale and grants no lease. It only tells a client what to prefetch.
+type ProvisionalStripes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each lookup; empty if that lookup has nothing to prefetch.
+	Stripes       []*Stripe `protobuf:"bytes,1,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProvisionalStripes) Reset() {
+	*x = ProvisionalStripes{}
+	mi := &file_metadata_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProvisionalStripes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProvisionalStripes) ProtoMessage() {}
+
+func (x *ProvisionalStripes) ProtoReflect() protoreflect.Message {
+	mi := &file_metadata_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProvisionalStripes.ProtoReflect.Descriptor instead.
+func (*ProvisionalStripes) Descriptor() ([]byte, []int) {
+	return file_metadata_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ProvisionalStripes) GetStripes() []*Stripe {
+	if x != nil {
+		return x.Stripes
+	}
+	return nil
+}
+
+// ForwardLookupsRequest holds lookups of one shard that clients sent to another metadata server.
+type ForwardLookupsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ShardId uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	Lookups []*ForwardedLookup     `protobuf:"bytes,2,rep,name=lookups,proto3" json:"lookups,omitempty"`
+	// The sender's replica and its Raft term, read after all the lookups had arrived. Both are 0 if it has none.
+	ReplicaId     uint64 `protobuf:"fixed64,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardLookupsRequest) Reset() {
+	*x = ForwardLookupsRequest{}
+	mi := &file_metadata_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardLookupsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardLookupsRequest) ProtoMessage() {}
+
+func (x *ForwardLookupsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_metadata_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardLookupsRequest.ProtoReflect.Descriptor instead.
+func (*ForwardLookupsRequest) Descriptor() ([]byte, []int) {
+	return file_metadata_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ForwardLookupsRequest) GetShardId() uint32 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *ForwardLookupsRequest) GetLookups() []*ForwardedLookup {
+	if x != nil {
+		return x.Lookups
+	}
+	return nil
+}
+
+func (x *ForwardLookupsRequest) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *ForwardLookupsRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+type ForwardedLookup struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Request *LookupRequest         `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// The access key of the clients, whose grant the leader checks.
+	KeyId string `protobuf:"bytes,2,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// The number of identical requests that this one represents.
+	CallCount     uint32 `protobuf:"varint,3,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardedLookup) Reset() {
+	*x = ForwardedLookup{}
+	mi := &file_metadata_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardedLookup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardedLookup) ProtoMessage() {}
+
+func (x *ForwardedLookup) ProtoReflect() protoreflect.Message {
+	mi := &file_metadata_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardedLookup.ProtoReflect.Descriptor instead.
+func (*ForwardedLookup) Descriptor() ([]byte, []int) {
+	return file_metadata_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ForwardedLookup) GetRequest() *LookupRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *ForwardedLookup) GetKeyId() string {
+	if x != nil {
+		return x.KeyId
+	}
+	return ""
+}
+
+func (x *ForwardedLookup) GetCallCount() uint32 {
+	if x != nil {
+		return x.CallCount
+	}
+	return 0
+}
+
+type ForwardLookupsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each lookup.
+	Results       []*LookupResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardLookupsResponse) Reset() {
+	*x = ForwardLookupsResponse{}
+	mi := &file_metadata_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardLookupsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardLookupsResponse) ProtoMessage() {}
+
+func (x *ForwardLookupsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_metadata_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardLookupsResponse.ProtoReflect.Descriptor instead.
+func (*ForwardLookupsResponse) Descriptor() ([]byte, []int) {
+	return file_metadata_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ForwardLookupsResponse) GetResults() []*LookupResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// LookupResult has exactly one of its fields.
+type LookupResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Response      *LookupResponse        `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
+	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupResult) Reset() {
+	*x = LookupResult{}
+	mi := &file_metadata_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupResult) ProtoMessage() {}
+
+func (x *LookupResult) ProtoReflect() protoreflect.Message {
+	mi := &file_metadata_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupResult.ProtoReflect.Descriptor instead.
+func (*LookupResult) Descriptor() ([]byte, []int) {
+	return file_metadata_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *LookupResult) GetResponse() *LookupResponse {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *LookupResult) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+type GetRequestRateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LeaderNodeId  uint32                 `protobuf:"varint,1,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRequestRateRequest) Reset() {
+	*x = GetRequestRateRequest{}
+	mi := &file_metadata_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRequestRateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRequestRateRequest) ProtoMessage() {}
+
+func (x *GetRequestRateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_metadata_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRequestRateRequest.ProtoReflect.Descriptor instead.
+func (*GetRequestRateRequest) Descriptor() ([]byte, []int) {
+	return file_metadata_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GetRequestRateRequest) GetLeaderNodeId() uint32 {
+	if x != nil {
+		return x.LeaderNodeId
+	}
+	return 0
+}
+
+type GetRequestRateResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The server's recent requests, without the lookups that it forwarded to leader_node_id.
+	RequestsPerSecond uint32 `protobuf:"varint,1,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *GetRequestRateResponse) Reset() {
+	*x = GetRequestRateResponse{}
+	mi := &file_metadata_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRequestRateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRequestRateResponse) ProtoMessage() {}
+
+func (x *GetRequestRateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_metadata_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRequestRateResponse.ProtoReflect.Descriptor instead.
+func (*GetRequestRateResponse) Descriptor() ([]byte, []int) {
+	return file_metadata_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GetRequestRateResponse) GetRequestsPerSecond() uint32 {
+	if x != nil {
+		return x.RequestsPerSecond
+	}
+	return 0
+}
+
 var File_metadata_proto protoreflect.FileDescriptor
 
 const file_metadata_proto_rawDesc = "" +
 	"\n" +
-	"\x0emetadata.proto\x12\acpstore\x1a\fobject.proto\x1a\vshard.proto\"t\n" +
+	"\x0emetadata.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\x1a\vshard.proto\"t\n" +
 	"\x0eProposeRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12*\n" +
 	"\acommand\x18\x02 \x01(\v2\x10.cpstore.CommandR\acommand\x12\x1b\n" +
@@ -1110,7 +1476,29 @@ const file_metadata_proto_rawDesc = "" +
 	"\tredirects\x18\x02 \x03(\v2\x11.cpstore.RedirectR\tredirects\"T\n" +
 	"\x16ReportFragmentsRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12!\n" +
-	"\ffragment_ids\x18\x02 \x01(\fR\vfragmentIds*T\n" +
+	"\ffragment_ids\x18\x02 \x01(\fR\vfragmentIds\"?\n" +
+	"\x12ProvisionalStripes\x12)\n" +
+	"\astripes\x18\x01 \x03(\v2\x0f.cpstore.StripeR\astripes\"\x99\x01\n" +
+	"\x15ForwardLookupsRequest\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\rR\ashardId\x122\n" +
+	"\alookups\x18\x02 \x03(\v2\x18.cpstore.ForwardedLookupR\alookups\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x03 \x01(\x06R\treplicaId\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"y\n" +
+	"\x0fForwardedLookup\x120\n" +
+	"\arequest\x18\x01 \x01(\v2\x16.cpstore.LookupRequestR\arequest\x12\x15\n" +
+	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x1d\n" +
+	"\n" +
+	"call_count\x18\x03 \x01(\rR\tcallCount\"I\n" +
+	"\x16ForwardLookupsResponse\x12/\n" +
+	"\aresults\x18\x01 \x03(\v2\x15.cpstore.LookupResultR\aresults\"i\n" +
+	"\fLookupResult\x123\n" +
+	"\bresponse\x18\x01 \x01(\v2\x17.cpstore.LookupResponseR\bresponse\x12$\n" +
+	"\x05error\x18\x02 \x01(\v2\x0e.cpstore.ErrorR\x05error\"=\n" +
+	"\x15GetRequestRateRequest\x12$\n" +
+	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\"H\n" +
+	"\x16GetRequestRateResponse\x12.\n" +
+	"\x13requests_per_second\x18\x01 \x01(\rR\x11requestsPerSecond*T\n" +
 	"\aVerdict\x12\x13\n" +
 	"\x0fVERDICT_PENDING\x10\x00\x12\x10\n" +
 	"\fVERDICT_KEEP\x10\x01\x12\x10\n" +
@@ -1130,7 +1518,7 @@ func file_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_metadata_proto_goTypes = []any{
 	(Verdict)(0),                    // 0: cpstore.Verdict
 	(*ProposeRequest)(nil),          // 1: cpstore.ProposeRequest
@@ -1148,29 +1536,46 @@ var file_metadata_proto_goTypes = []any{
 	(*GetVerdictsRequest)(nil),      // 13: cpstore.GetVerdictsRequest
 	(*GetVerdictsResponse)(nil),     // 14: cpstore.GetVerdictsResponse
 	(*ReportFragmentsRequest)(nil),  // 15: cpstore.ReportFragmentsRequest
-	(*Command)(nil),                 // 16: cpstore.Command
-	(*Object)(nil),                  // 17: cpstore.Object
-	(*Upload)(nil),                  // 18: cpstore.Upload
-	(*Part)(nil),                    // 19: cpstore.Part
-	(*Write)(nil),                   // 20: cpstore.Write
+	(*ProvisionalStripes)(nil),      // 16: cpstore.ProvisionalStripes
+	(*ForwardLookupsRequest)(nil),   // 17: cpstore.ForwardLookupsRequest
+	(*ForwardedLookup)(nil),         // 18: cpstore.ForwardedLookup
+	(*ForwardLookupsResponse)(nil),  // 19: cpstore.ForwardLookupsResponse
+	(*LookupResult)(nil),            // 20: cpstore.LookupResult
+	(*GetRequestRateRequest)(nil),   // 21: cpstore.GetRequestRateRequest
+	(*GetRequestRateResponse)(nil),  // 22: cpstore.GetRequestRateResponse
+	(*Command)(nil),                 // 23: cpstore.Command
+	(*Object)(nil),                  // 24: cpstore.Object
+	(*Upload)(nil),                  // 25: cpstore.Upload
+	(*Part)(nil),                    // 26: cpstore.Part
+	(*Write)(nil),                   // 27: cpstore.Write
+	(*Stripe)(nil),                  // 28: cpstore.Stripe
+	(*LookupRequest)(nil),           // 29: cpstore.LookupRequest
+	(*LookupResponse)(nil),          // 30: cpstore.LookupResponse
+	(*Error)(nil),                   // 31: cpstore.Error
 }
 var file_metadata_proto_depIdxs = []int32{
-	16, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
+	23, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
 	2,  // 1: cpstore.CopyReadSessionsRequest.sessions:type_name -> cpstore.ReadSession
-	17, // 2: cpstore.ListEntry.object:type_name -> cpstore.Object
+	24, // 2: cpstore.ListEntry.object:type_name -> cpstore.Object
 	6,  // 3: cpstore.ListObjectsResponse.entries:type_name -> cpstore.ListEntry
 	4,  // 4: cpstore.ListObjectsResponse.redirects:type_name -> cpstore.Redirect
-	18, // 5: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
+	25, // 5: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
 	4,  // 6: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
-	18, // 7: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
-	19, // 8: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
-	20, // 9: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
+	25, // 7: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
+	26, // 8: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
+	27, // 9: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
 	4,  // 10: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	28, // 11: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
+	18, // 12: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
+	29, // 13: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
+	20, // 14: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
+	30, // 15: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
+	31, // 16: cpstore.LookupResult.error:type_name -> cpstore.Error
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_metadata_proto_init() }
@@ -1179,6 +1584,7 @@ func file_metadata_proto_init() {
 		return
 	}
 	file_object_proto_init()
+	file_rpc_proto_init()
 	file_shard_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1186,7 +1592,7 @@ func file_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metadata_proto_rawDesc), len(file_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,12 +45,14 @@ const (
 	Method_GET_VERDICTS     Method = 26
 	Method_REPORT_FRAGMENTS Method = 27
 	Method_CHECK_SHARD      Method = 28
+	Method_FORWARD_LOOKUPS  Method = 29
 	// Every metadata server.
 	Method_WATCH_MAP          Method = 40 // Returns ClusterMap.
 	Method_RAFT_MESSAGES      Method = 41 // One-way; the payload is a multiraft batch.
 	Method_RAFT_SNAPSHOT      Method = 42 // The payload is a multiraft snapshot chunk.
 	Method_GET_GENESIS        Method = 43
 	Method_COPY_READ_SESSIONS Method = 47 // One-way.
+	Method_GET_REQUEST_RATE   Method = 48
 	// Every node.
 	Method_GET_WITNESS   Method = 50
 	Method_GET_HEARTBEAT Method = 51 // Takes Empty; returns HeartbeatRequest.
@@ -89,11 +91,13 @@ var (
 		26: "GET_VERDICTS",
 		27: "REPORT_FRAGMENTS",
 		28: "CHECK_SHARD",
+		29: "FORWARD_LOOKUPS",
 		40: "WATCH_MAP",
 		41: "RAFT_MESSAGES",
 		42: "RAFT_SNAPSHOT",
 		43: "GET_GENESIS",
 		47: "COPY_READ_SESSIONS",
+		48: "GET_REQUEST_RATE",
 		50: "GET_WITNESS",
 		51: "GET_HEARTBEAT",
 		60: "GET_MAP",
@@ -127,11 +131,13 @@ var (
 		"GET_VERDICTS":       26,
 		"REPORT_FRAGMENTS":   27,
 		"CHECK_SHARD":        28,
+		"FORWARD_LOOKUPS":    29,
 		"WATCH_MAP":          40,
 		"RAFT_MESSAGES":      41,
 		"RAFT_SNAPSHOT":      42,
 		"GET_GENESIS":        43,
 		"COPY_READ_SESSIONS": 47,
+		"GET_REQUEST_RATE":   48,
 		"GET_WITNESS":        50,
 		"GET_HEARTBEAT":      51,
 		"GET_MAP":            60,
@@ -305,7 +311,9 @@ type Error struct {
 	Code    Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=cpstore.Code" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// With NOT_LEADER: the node that probably leads, or 0.
-	LeaderNodeId  uint32 `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	LeaderNodeId uint32 `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	// With a lookup's NOT_FOUND: as LookupResponse.route.
+	Route         *LookupRoute `protobuf:"bytes,8,opt,name=route,proto3" json:"route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +369,67 @@ func (x *Error) GetLeaderNodeId() uint32 {
 	return 0
 }
 
+func (x *Error) GetRoute() *LookupRoute {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+// LookupRoute tells clients where to send the lookups of a busy shard. It affects only performance.
+type LookupRoute struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	LeaderNodeId uint32                 `protobuf:"varint,1,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	// Each lookup goes to a random element. A metadata server, the leader included, may occur several times.
+	NodeIds       []uint32 `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupRoute) Reset() {
+	*x = LookupRoute{}
+	mi := &file_rpc_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupRoute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupRoute) ProtoMessage() {}
+
+func (x *LookupRoute) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupRoute.ProtoReflect.Descriptor instead.
+func (*LookupRoute) Descriptor() ([]byte, []int) {
+	return file_rpc_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LookupRoute) GetLeaderNodeId() uint32 {
+	if x != nil {
+		return x.LeaderNodeId
+	}
+	return 0
+}
+
+func (x *LookupRoute) GetNodeIds() []uint32 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -369,7 +438,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_rpc_proto_msgTypes[1]
+	mi := &file_rpc_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +450,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_proto_msgTypes[1]
+	mi := &file_rpc_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +463,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_rpc_proto_rawDescGZIP(), []int{1}
+	return file_rpc_proto_rawDescGZIP(), []int{2}
 }
 
 // Handshake is each of the four messages that open a connection: see docs/formats/wire.md.
@@ -412,7 +481,7 @@ type Handshake struct {
 
 func (x *Handshake) Reset() {
 	*x = Handshake{}
-	mi := &file_rpc_proto_msgTypes[2]
+	mi := &file_rpc_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +493,7 @@ func (x *Handshake) String() string {
 func (*Handshake) ProtoMessage() {}
 
 func (x *Handshake) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_proto_msgTypes[2]
+	mi := &file_rpc_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +506,7 @@ func (x *Handshake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handshake.ProtoReflect.Descriptor instead.
 func (*Handshake) Descriptor() ([]byte, []int) {
-	return file_rpc_proto_rawDescGZIP(), []int{2}
+	return file_rpc_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Handshake) GetClusterId() string {
@@ -479,11 +548,15 @@ var File_rpc_proto protoreflect.FileDescriptor
 
 const file_rpc_proto_rawDesc = "" +
 	"\n" +
-	"\trpc.proto\x12\acpstore\"j\n" +
+	"\trpc.proto\x12\acpstore\"\x96\x01\n" +
 	"\x05Error\x12!\n" +
 	"\x04code\x18\x01 \x01(\x0e2\r.cpstore.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eleader_node_id\x18\x03 \x01(\rR\fleaderNodeId\"\a\n" +
+	"\x0eleader_node_id\x18\x03 \x01(\rR\fleaderNodeId\x12*\n" +
+	"\x05route\x18\b \x01(\v2\x14.cpstore.LookupRouteR\x05route\"N\n" +
+	"\vLookupRoute\x12$\n" +
+	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12\x19\n" +
+	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\a\n" +
 	"\x05Empty\"\x93\x01\n" +
 	"\tHandshake\x12\x1d\n" +
 	"\n" +
@@ -491,7 +564,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05proof\x18\x04 \x01(\fR\x05proof\x12$\n" +
-	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error*\x99\x05\n" +
+	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error*\xc4\x05\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -511,12 +584,14 @@ const file_rpc_proto_rawDesc = "" +
 	"\vGET_OUTCOME\x10\x19\x12\x10\n" +
 	"\fGET_VERDICTS\x10\x1a\x12\x14\n" +
 	"\x10REPORT_FRAGMENTS\x10\x1b\x12\x0f\n" +
-	"\vCHECK_SHARD\x10\x1c\x12\r\n" +
+	"\vCHECK_SHARD\x10\x1c\x12\x13\n" +
+	"\x0fFORWARD_LOOKUPS\x10\x1d\x12\r\n" +
 	"\tWATCH_MAP\x10(\x12\x11\n" +
 	"\rRAFT_MESSAGES\x10)\x12\x11\n" +
 	"\rRAFT_SNAPSHOT\x10*\x12\x0f\n" +
 	"\vGET_GENESIS\x10+\x12\x16\n" +
-	"\x12COPY_READ_SESSIONS\x10/\x12\x0f\n" +
+	"\x12COPY_READ_SESSIONS\x10/\x12\x14\n" +
+	"\x10GET_REQUEST_RATE\x100\x12\x0f\n" +
 	"\vGET_WITNESS\x102\x12\x11\n" +
 	"\rGET_HEARTBEAT\x103\x12\v\n" +
 	"\aGET_MAP\x10<\x12\x11\n" +
@@ -579,22 +654,24 @@ func file_rpc_proto_rawDescGZIP() []byte {
 }
 
 var file_rpc_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rpc_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_rpc_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_rpc_proto_goTypes = []any{
-	(Method)(0),       // 0: cpstore.Method
-	(Code)(0),         // 1: cpstore.Code
-	(*Error)(nil),     // 2: cpstore.Error
-	(*Empty)(nil),     // 3: cpstore.Empty
-	(*Handshake)(nil), // 4: cpstore.Handshake
+	(Method)(0),         // 0: cpstore.Method
+	(Code)(0),           // 1: cpstore.Code
+	(*Error)(nil),       // 2: cpstore.Error
+	(*LookupRoute)(nil), // 3: cpstore.LookupRoute
+	(*Empty)(nil),       // 4: cpstore.Empty
+	(*Handshake)(nil),   // 5: cpstore.Handshake
 }
 var file_rpc_proto_depIdxs = []int32{
 	1, // 0: cpstore.Error.code:type_name -> cpstore.Code
-	2, // 1: cpstore.Handshake.error:type_name -> cpstore.Error
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 1: cpstore.Error.route:type_name -> cpstore.LookupRoute
+	2, // 2: cpstore.Handshake.error:type_name -> cpstore.Error
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_rpc_proto_init() }
@@ -608,7 +685,7 @@ func file_rpc_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rpc_proto_rawDesc), len(file_rpc_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

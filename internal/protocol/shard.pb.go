@@ -1657,10 +1657,14 @@ type LookupRequest struct {
 	// be stale and grants no lease, so it only tells a client what to prefetch.
 	IsHint bool `protobuf:"varint,8,opt,name=is_hint,json=isHint,proto3" json:"is_hint,omitempty"`
 	// If set, the leader applies read_step to this reader's session of the key; see package readsession.
-	ReaderId      uint64   `protobuf:"fixed64,9,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
-	ReadStep      ReadStep `protobuf:"varint,10,opt,name=read_step,json=readStep,proto3,enum=cpstore.ReadStep" json:"read_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReaderId uint64   `protobuf:"fixed64,9,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
+	ReadStep ReadStep `protobuf:"varint,10,opt,name=read_step,json=readStep,proto3,enum=cpstore.ReadStep" json:"read_step,omitempty"`
+	// If set, and wait_ms is not, a server that does not lead the shard forwards the lookup to this node.
+	LeaderNodeId uint32 `protobuf:"varint,11,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	// If set, the server may send ProvisionalStripes before its reply.
+	AcceptsProvisional bool `protobuf:"varint,12,opt,name=accepts_provisional,json=acceptsProvisional,proto3" json:"accepts_provisional,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -1763,6 +1767,20 @@ func (x *LookupRequest) GetReadStep() ReadStep {
 	return ReadStep_READ_STEP_NONE
 }
 
+func (x *LookupRequest) GetLeaderNodeId() uint32 {
+	if x != nil {
+		return x.LeaderNodeId
+	}
+	return 0
+}
+
+func (x *LookupRequest) GetAcceptsProvisional() bool {
+	if x != nil {
+		return x.AcceptsProvisional
+	}
+	return false
+}
+
 // LookupResponse grants a read lease, counted from when the request was sent.
 // An absent key is a NOT_FOUND error.
 type LookupResponse struct {
@@ -1770,9 +1788,11 @@ type LookupResponse struct {
 	Object  *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
 	Stripes []*Stripe              `protobuf:"bytes,2,rep,name=stripes,proto3" json:"stripes,omitempty"`
 	// The whole content of an inline object, if any range was requested.
-	InlineData    []byte  `protobuf:"bytes,3,opt,name=inline_data,json=inlineData,proto3" json:"inline_data,omitempty"`
-	Parts         []*Part `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
-	TagsRevision  uint64  `protobuf:"varint,5,opt,name=tags_revision,json=tagsRevision,proto3" json:"tags_revision,omitempty"`
+	InlineData   []byte  `protobuf:"bytes,3,opt,name=inline_data,json=inlineData,proto3" json:"inline_data,omitempty"`
+	Parts        []*Part `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
+	TagsRevision uint64  `protobuf:"varint,5,opt,name=tags_revision,json=tagsRevision,proto3" json:"tags_revision,omitempty"`
+	// Absent if later lookups of the shard should go to its leader.
+	Route         *LookupRoute `protobuf:"bytes,6,opt,name=route,proto3" json:"route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1840,6 +1860,13 @@ func (x *LookupResponse) GetTagsRevision() uint64 {
 		return x.TagsRevision
 	}
 	return 0
+}
+
+func (x *LookupResponse) GetRoute() *LookupRoute {
+	if x != nil {
+		return x.Route
+	}
+	return nil
 }
 
 var File_shard_proto protoreflect.FileDescriptor
@@ -1964,7 +1991,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x10removed_disk_ids\x18\x02 \x03(\rR\x0eremovedDiskIds\"M\n" +
 	"\x12AcknowledgeDeletes\x12\x19\n" +
 	"\bdisk_ids\x18\x01 \x03(\rR\adiskIds\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xb7\x02\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\x8e\x03\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -1976,14 +2003,17 @@ const file_shard_proto_rawDesc = "" +
 	"\ais_hint\x18\b \x01(\bR\x06isHint\x12\x1b\n" +
 	"\treader_id\x18\t \x01(\x06R\breaderId\x12.\n" +
 	"\tread_step\x18\n" +
-	" \x01(\x0e2\x11.cpstore.ReadStepR\breadStep\"\xcf\x01\n" +
+	" \x01(\x0e2\x11.cpstore.ReadStepR\breadStep\x12$\n" +
+	"\x0eleader_node_id\x18\v \x01(\rR\fleaderNodeId\x12/\n" +
+	"\x13accepts_provisional\x18\f \x01(\bR\x12acceptsProvisional\"\xfb\x01\n" +
 	"\x0eLookupResponse\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12\x1f\n" +
 	"\vinline_data\x18\x03 \x01(\fR\n" +
 	"inlineData\x12#\n" +
 	"\x05parts\x18\x04 \x03(\v2\r.cpstore.PartR\x05parts\x12#\n" +
-	"\rtags_revision\x18\x05 \x01(\x04R\ftagsRevision*j\n" +
+	"\rtags_revision\x18\x05 \x01(\x04R\ftagsRevision\x12*\n" +
+	"\x05route\x18\x06 \x01(\v2\x14.cpstore.LookupRouteR\x05route*j\n" +
 	"\bReadStep\x12\x12\n" +
 	"\x0eREAD_STEP_NONE\x10\x00\x12\x12\n" +
 	"\x0eREAD_STEP_OPEN\x10\x01\x12\x16\n" +
@@ -2037,6 +2067,7 @@ var file_shard_proto_goTypes = []any{
 	(*Stripe)(nil),             // 29: cpstore.Stripe
 	(*Part)(nil),               // 30: cpstore.Part
 	(*Upload)(nil),             // 31: cpstore.Upload
+	(*LookupRoute)(nil),        // 32: cpstore.LookupRoute
 }
 var file_shard_proto_depIdxs = []int32{
 	2,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
@@ -2077,11 +2108,12 @@ var file_shard_proto_depIdxs = []int32{
 	28, // 35: cpstore.LookupResponse.object:type_name -> cpstore.Object
 	29, // 36: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
 	30, // 37: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	32, // 38: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }

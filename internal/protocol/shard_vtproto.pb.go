@@ -676,6 +676,8 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.IsHint = m.IsHint
 	r.ReaderId = m.ReaderId
 	r.ReadStep = m.ReadStep
+	r.LeaderNodeId = m.LeaderNodeId
+	r.AcceptsProvisional = m.AcceptsProvisional
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -694,6 +696,7 @@ func (m *LookupResponse) CloneVT() *LookupResponse {
 	r := new(LookupResponse)
 	r.Object = m.Object.CloneVT()
 	r.TagsRevision = m.TagsRevision
+	r.Route = m.Route.CloneVT()
 	if rhs := m.Stripes; rhs != nil {
 		tmpContainer := make([]*Stripe, len(rhs))
 		for k, v := range rhs {
@@ -1788,6 +1791,12 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 	if this.ReadStep != that.ReadStep {
 		return false
 	}
+	if this.LeaderNodeId != that.LeaderNodeId {
+		return false
+	}
+	if this.AcceptsProvisional != that.AcceptsProvisional {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1845,6 +1854,9 @@ func (this *LookupResponse) EqualVT(that *LookupResponse) bool {
 		}
 	}
 	if this.TagsRevision != that.TagsRevision {
+		return false
+	}
+	if !this.Route.EqualVT(that.Route) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3460,6 +3472,21 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsProvisional {
+		i--
+		if m.AcceptsProvisional {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.LeaderNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderNodeId))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.ReadStep != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadStep))
 		i--
@@ -3555,6 +3582,16 @@ func (m *LookupResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Route != nil {
+		size, err := m.Route.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.TagsRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TagsRevision))
@@ -4302,6 +4339,12 @@ func (m *LookupRequest) SizeVT() (n int) {
 	if m.ReadStep != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadStep))
 	}
+	if m.LeaderNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderNodeId))
+	}
+	if m.AcceptsProvisional {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4334,6 +4377,10 @@ func (m *LookupResponse) SizeVT() (n int) {
 	}
 	if m.TagsRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TagsRevision))
+	}
+	if m.Route != nil {
+		l = m.Route.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8281,6 +8328,45 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderNodeId", wireType)
+			}
+			m.LeaderNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderNodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsProvisional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsProvisional = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8489,6 +8575,42 @@ func (m *LookupResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Route", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Route == nil {
+				m.Route = &LookupRoute{}
+			}
+			if err := m.Route.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

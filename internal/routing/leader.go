@@ -29,6 +29,8 @@ type leaderCache struct {
 	address      atomic.Pointer[string]
 	probeLimiter *rate.Limiter
 	cursor       atomic.Uint32
+	// lookupRoute is that of the shard's latest lookup, or nil.
+	lookupRoute atomic.Pointer[protocol.LookupRoute]
 
 	mutex sync.Mutex
 	// changed, if not nil, is closed when a new leader is learned.

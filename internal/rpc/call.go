@@ -133,17 +133,19 @@ func (c *Call) ReplyPayload(message Message, payload *buffer.Buffer) {
 	c.answer(kindReply, message, payload)
 }
 
-// Fail answers with err's text and the code and leader hint of the protocol.Error in its chain.
+// Fail answers with err's text and the code and routing hints of the protocol.Error in its chain.
 // Without one, the code is OUTCOME_UNKNOWN for a context error and otherwise INTERNAL.
-func (c *Call) Fail(err error) { c.answer(kindError, convertError(err), nil) }
+func (c *Call) Fail(err error) { c.answer(kindError, ConvertError(err), nil) }
 
-func convertError(err error) *protocol.Error {
+// ConvertError returns the message with which Fail reports err.
+func ConvertError(err error) *protocol.Error {
 	result := &protocol.Error{Message: err.Error()}
 	if len(result.Message) > maxErrorBytes {
 		result.Message = result.Message[:maxErrorBytes]
 	}
 	if cause, hasCode := errors.AsType[*protocol.Error](err); hasCode {
 		result.Code, result.LeaderNodeId = cause.Code, cause.LeaderNodeId
+		result.Route = cause.Route
 	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		result.Code = protocol.Code_OUTCOME_UNKNOWN
 	}
@@ -163,7 +165,7 @@ func (c *Call) answer(kind frameKind, message Message, payload *buffer.Buffer) {
 	if err := c.encodeReply(kind, message, payload); err != nil {
 		c.reply.release()
 		// An error message is within every limit.
-		_ = c.encodeReply(kindError, convertError(err), nil)
+		_ = c.encodeReply(kindError, ConvertError(err), nil)
 	}
 	mode := flushAsync
 	if c.finish() > 0 {

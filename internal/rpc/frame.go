@@ -20,6 +20,8 @@ const (
 	kindPong
 	// kindClose carries the Error for which the server is about to close the connection.
 	kindClose
+	// kindProvisional precedes the answer to a call. Only a client that asked for it receives one.
+	kindProvisional
 )
 
 const (
@@ -60,7 +62,7 @@ func parsePrefix(encoded *[prefixBytes]byte) (prefix, error) {
 
 func (p *prefix) validate() error {
 	switch {
-	case p.kind < kindRequest || p.kind > kindClose:
+	case p.kind < kindRequest || p.kind > kindProvisional:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "frame has unknown kind %d", p.kind)
 	case uint(p.messageBytes) > MaxMessageBytes:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "frame has a message of %d bytes, the limit is %d", p.messageBytes, MaxMessageBytes)

@@ -20,6 +20,8 @@ type Pending struct {
 	events       chan<- struct{}
 	connection   *clientConnection
 	id           uint64
+	// onProvisional may be nil.
+	onProvisional func(message []byte)
 
 	// mutex is held while the call ends, so that Cancel waits for a concurrent use of response.
 	mutex   sync.Mutex

@@ -1,0 +1,132 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/async"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// CallLookup is CallGroup for a lookup. It follows the route of the shard's previous reply, by which a busy leader
+// spreads its lookups over other metadata servers. It modifies lookup. onProvisional may be nil; see rpc.Request.
+func (r *Router) CallLookup(
+	ctx context.Context, shardID uint32, lookup *protocol.LookupRequest, onProvisional func(message []byte),
+) (*protocol.LookupResponse, error) {
+	cache, err := r.getLeaderCache(ctx, shardID)
+	if err != nil {
+		return nil, err
+	}
+	lookup.AcceptsProvisional = onProvisional != nil
+	response := &protocol.LookupResponse{}
+	request := rpc.Request{
+		Method: protocol.Method_LOOKUP, Message: lookup, Response: response, OnProvisional: onProvisional,
+	}
+	if lookup.WaitMs > 0 {
+		// Thousands of waiters would otherwise each ping the leader several times a second.
+		request.IsBackground = true
+		return response, r.CallGroup(ctx, shardID, request)
+	}
+	isAnswered, err := r.callOnRoute(ctx, cache, request, lookup)
+	if !isAnswered {
+		lookup.LeaderNodeId = 0
+		err = r.CallGroup(ctx, shardID, request)
+	}
+	route := response.Route
+	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal {
+		route = refusal.Route
+	}
+	if route != cache.lookupRoute.Load() {
+		cache.lookupRoute.Store(route)
+	}
+	return response, err
+}
+
+// callOnRoute sends request, whose message is lookup, to a server of the shard's route. isAnswered is false if there
+// is no route or that server fails. OVERLOADED is retried on the route, since the leader alone has even less capacity.
+func (r *Router) callOnRoute(
+	ctx context.Context, cache *leaderCache, request rpc.Request, lookup *protocol.LookupRequest,
+) (isAnswered bool, err error) {
+	for backoff := minOverloadBackoff; ctx.Err() == nil; backoff = min(2*backoff, maxRetryInterval) {
+		route := r.getLookupRoute(ctx, cache)
+		address := r.chooseRouteAddress(route)
+		if address == "" {
+			break
+		}
+		lookup.LeaderNodeId = route.LeaderNodeId
+		err = r.CallWhileResponsive(ctx, address, request)
+		code := protocol.GetCode(err)
+		if code == protocol.Code_OVERLOADED {
+			_ = async.Sleep(ctx, async.AddJitter(backoff, 75, 125))
+			continue
+		}
+		return !isRetryable(err) && code != protocol.Code_UNAUTHENTICATED, err
+	}
+	return false, nil
+}
+
+// chooseRouteAddress returns a random responsive server of route, which may be nil. It returns "" for the leader.
+func (r *Router) chooseRouteAddress(route *protocol.LookupRoute) string {
+	nodeIDs := route.GetNodeIds()
+	for range nodeIDs {
+		nodeID := nodeIDs[rand.IntN(len(nodeIDs))]
+		if nodeID == route.LeaderNodeId {
+			break
+		}
+		node := r.View().Node(nodeID)
+		if node != nil && r.pool.IsResponsive(node.Address) {
+			return node.Address
+		}
+	}
+	return ""
+}
+
+// CallWhileResponsive makes one try of a read-only request. It fails with a retryable error as soon as ctx ends or
+// the server is unresponsive.
+func (r *Router) CallWhileResponsive(ctx context.Context, address string, request rpc.Request) error {
+	if !r.pool.IsResponsive(address) {
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "%s is unresponsive", address)
+	}
+	events := make(chan struct{}, 1)
+	pending := r.pool.StartWithEvents(address, request, events)
+	for !pending.IsDone() {
+		select {
+		case <-events:
+			if !r.pool.IsResponsive(address) {
+				pending.Cancel()
+			}
+		case <-ctx.Done():
+			pending.Cancel()
+		}
+	}
+	payload, err := pending.Result()
+	payload.Release()
+	return err
+}
+
+type randomRouteKey struct{}
+
+// WithRandomRoute makes the lookups of a context go through any metadata server. Fault tests use it,
+// because their request rates are too low for a leader to publish a route.
+func WithRandomRoute(ctx context.Context) context.Context {
+	return context.WithValue(ctx, randomRouteKey{}, true)
+}
+
+func (r *Router) getLookupRoute(ctx context.Context, cache *leaderCache) *protocol.LookupRoute {
+	if ctx.Value(randomRouteKey{}) == nil {
+		return cache.lookupRoute.Load()
+	}
+	route := &protocol.LookupRoute{}
+	for _, node := range r.View().Nodes() {
+		if node.Role != protocol.Role_ROLE_METADATA || node.State == protocol.State_STATE_REMOVED {
+			continue
+		}
+		route.NodeIds = append(route.NodeIds, node.Id)
+		if node.Address == cache.getAddress() {
+			route.LeaderNodeId = node.Id
+		}
+	}
+	return route
+}

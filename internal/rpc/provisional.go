@@ -1,0 +1,25 @@
+package rpc
+
+// SendProvisional sends message to the caller's Request.OnProvisional. It may be called once, before the call is
+// answered, and only if the request asked for it: a client of v0.1.0 would close the connection.
+// The message is a hint, and is dropped if the connection has a backlog of replies.
+func (c *Call) SendProvisional(message Message) {
+	if c.isOneWay || c.connection.sender.queuedBytes.Load() > maxInlineBytes {
+		return
+	}
+	f := new(frame)
+	err := f.encode(prefix{kind: kindProvisional, callID: c.id}, message, nil, true)
+	if err == nil {
+		c.connection.send(f, flushAsync)
+	}
+}
+
+// deliverProvisional ignores a message for a call that has ended.
+func (c *clientConnection) deliverProvisional(callID uint64, message []byte) {
+	c.mutex.Lock()
+	pending := c.calls[callID]
+	c.mutex.Unlock()
+	if pending != nil && pending.onProvisional != nil {
+		pending.onProvisional(message)
+	}
+}
