@@ -54,7 +54,7 @@ func (b *benchCommand) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&options.Workload, "workload", "", "one of "+strings.Join(bench.ListWorkloads(), ", "))
 	flags.DurationVar(&options.Duration, "duration", bench.SteadyStateDuration, "length of the measurement")
 	flags.DurationVar(&options.Warmup, "warmup", 0,
-		"load before the measurement (default: until reclamation has begun; 2s if that takes over 1m or duration < 30s)")
+		"load before the measurement (default: until reclamation begins; 2s if that exceeds 1m or duration < 30s)")
 	flags.Float64Var(&options.Rate, "rate", 0, "operations per second in an open loop (default: a closed loop)")
 	flags.Var(&options.Schedule, "schedule", "an open loop of DURATION:RATE steps, such as 10s:500,5s:2000,15s:500")
 	flags.IntVar(&options.Concurrency, "concurrency", 0, "operations in flight (default: by workload)")

@@ -96,7 +96,7 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&o.largeKeyCount, "large-keys", 96, "most 64 MiB objects of the large row; SeaweedFS stores each three times")
 	flags.IntVar(&o.processCount, "processes", 16, "generator processes of the peak-processes row")
 	flags.IntVar(&o.sweepRoundCount, "sweep-rounds", 1, "rounds that include the sweep row")
-	flags.DurationVar(&o.sweepDuration, "sweep-duration", bench.SteadyStateDuration, "length of each point of the sweep")
+	flags.DurationVar(&o.sweepDuration, "sweep-duration", bench.SteadyStateDuration, "length of each sweep point")
 	flags.IntVar(&o.sweepKeyCount, "sweep-keys", 2000, "keys of each point of the sweep")
 	flags.Float64SliceVar(&o.sweepFractions, "sweep-fractions", []float64{0.2, 0.5, 0.75, 0.9, 1}, "offered rates, as fractions of the store's closed-loop rate")
 	flags.BoolVar(&o.usesNamespace, "namespace", true, "run in a new network namespace, with Reno for every store")
