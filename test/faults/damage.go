@@ -49,6 +49,7 @@ func (n *nemesis) mayDamage(targets ...*host) bool {
 
 // markDamaged requires mayDamage(target).
 func (f *fault) markDamaged(target *host, isCorrupting bool) {
+	target.wasEverDamaged = true
 	target.updateState(func() {
 		target.damageTime = time.Now()
 		target.isCorrupted = target.isCorrupted || isCorrupting

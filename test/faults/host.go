@@ -2,6 +2,8 @@ package faults
 
 import (
 	"errors"
+	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -29,6 +31,8 @@ type host struct {
 	isLost bool
 	// isDraining is set when a round that drains the server is planned.
 	isDraining bool
+	// wasEverDamaged is set when a round that damages the server is planned.
+	wasEverDamaged bool
 
 	mutex sync.Mutex
 	// impairmentCount counts the faults that may keep readers from the host's fragments.
@@ -97,6 +101,16 @@ func (h *host) isExitExcused(exit error) bool {
 	defer h.mutex.Unlock()
 	isRemoved := h.isDraining && strings.Contains(exit.Error(), "was removed from the cluster")
 	return isRemoved || h.isCorrupted || h.hasDiskErrors
+}
+
+// checkQuarantine fails if the server has discarded a metadata store that no fault has damaged.
+func (h *host) checkQuarantine() error {
+	path := filepath.Join(h.DataDirectory, "quarantine")
+	_, err := h.machine.getFileSystem().Stat(path)
+	if err == nil && !h.wasEverDamaged {
+		return fmt.Errorf("%s exists, but no fault has damaged the disk", path)
+	}
+	return nil
 }
 
 // tryStart starts the server. A fault may defeat that, so superviseServers repeats it and evaluates the failure.

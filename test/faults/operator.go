@@ -84,7 +84,7 @@ func (n *nemesis) superviseServers() {
 func (n *nemesis) superviseServer(server *host) error {
 	exit := errors.Join(server.machine.getExit(), server.machine.start())
 	if exit == nil {
-		return nil
+		return server.checkQuarantine()
 	}
 	n.logger.Info("exited", "node", server.Name, "error", exit)
 	server.machine.kill()
