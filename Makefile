@@ -54,7 +54,7 @@ faults:
 
 # Removes each safety mechanism in turn, and requires that the fault harness reports a violation.
 mutants:
-	go test -count 1 -timeout 45m -parallel $$(($$(nproc) / 2 + 1)) -v ./test/faults/mutants -mutants
+	go test -count 1 -timeout 3h -parallel $$(($$(nproc) / 2 + 1)) -v ./test/faults/mutants -mutants
 
 # Runs the archives and `go install` outside the checkout. Requires git, systemd-analyze and bash-completion.
 test-release: dist

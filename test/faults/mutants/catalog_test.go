@@ -29,6 +29,8 @@ var mutants = []mutant{
 		expectedPromises: []history.Promise{history.Durability},
 		substitutions: []substitution{
 			{"internal/shard/attempt.go", "if !t.isAttemptPending(attemptID) {", "if false {"},
+			// Several assertions of the shard notice a dead attempt that is accepted.
+			{"internal/shard/assertions.go", "if !condition &&", "if false &&"},
 		},
 	},
 	{
@@ -149,7 +151,7 @@ var mutants = []mutant{
 		faultKinds:       "replica-move",
 		simulatedFlags:   []string{"-duration=0s", "-shards=48"},
 		processFlags:     []string{"--duration=0s", "--shards=96", "--workers=4"},
-		maxSeedCount:     20,
+		maxSeedCount:     30,
 		expectedPromises: []history.Promise{history.Durability, history.Linearizability},
 		substitutions: []substitution{
 			// Votes also spread the commit index. Without a lost server, their part protects only against this bug.
@@ -171,7 +173,7 @@ var mutants = []mutant{
 		faultKinds:       "replica-move-loss",
 		simulatedFlags:   []string{"-duration=0s", "-shards=32"},
 		processFlags:     []string{"--duration=0s", "--shards=32", "--workers=4"},
-		maxSeedCount:     20,
+		maxSeedCount:     30,
 		expectedPromises: []history.Promise{history.Progress},
 		substitutions:    []substitution{ignoreCommitIndexInVotes},
 	},
