@@ -14,5 +14,10 @@ func (b *Bucket) NewStamp() *BucketStamp {
 	if b.GetSealGeneration() == 0 {
 		return nil
 	}
-	return &BucketStamp{Epoch: b.Epoch, SealGeneration: b.SealGeneration, DeletionEpoch: b.GetLastDeletionEpoch()}
+	stamp := &BucketStamp{Epoch: b.Epoch, SealGeneration: b.SealGeneration, DeletionEpoch: b.GetLastDeletionEpoch()}
+	if b.IsDeleted {
+		// A shard takes a later epoch for a re-creation, but pruning and recovery also change a tombstone's epoch.
+		stamp.Epoch = stamp.DeletionEpoch
+	}
+	return stamp
 }

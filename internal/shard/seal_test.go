@@ -100,6 +100,15 @@ func TestLeaderWithMapFromBeforeRecreationIsRefused(t *testing.T) {
 	}
 }
 
+// A recovered shard may predate the seal, and the recovery gives the tombstone a new epoch.
+func TestDeletedBucketStaysClosedAfterRecovery(t *testing.T) {
+	r := newReplica(t)
+	r.bucket = &protocol.Bucket{SealGeneration: 1}
+	r.markBucketDeleted()
+	r.advanceBucketEpoch()
+	r.requireStaleMap()
+}
+
 func TestSealProbeChangesNothing(t *testing.T) {
 	r := newReplica(t)
 	probe := newCommand("", &protocol.SealBucket{Generation: 1, IsProbe: true})
