@@ -46,22 +46,27 @@ func (c *call) authenticate() error {
 	return nil
 }
 
+func (c *call) isClockUnconfirmed() bool { return (c.HasClusterTime != nil) && !c.HasClusterTime() }
+
 // checkOwnClock asks for a retry if a request disagrees with a clock that the cluster has yet to correct,
-// because either side may be wrong. That includes a write through an old presigned URL: it is no evidence
-// that the clock is fit to issue IDs.
+// because either side may be wrong.
 func (c *call) checkOwnClock() error {
-	if (c.HasClusterTime == nil) || c.HasClusterTime() {
-		return nil
+	if c.isClockUnconfirmed() && (c.authorization.CheckTime(c.WallClock()) != nil) {
+		return c.newClockError()
 	}
-	now := c.WallClock()
-	isRead := (c.request.Method == http.MethodGet) || (c.request.Method == http.MethodHead)
-	isRecent := now.Sub(c.authorization.SignedAt) <= sigv4.MaxClockSkew
-	if (isRead || isRecent) && (c.authorization.CheckTime(now) == nil) {
-		return nil
-	}
+	return nil
+}
+
+// mayIssueWrongIDs reports whether neither the cluster nor a recent signature supports the gateway's clock.
+// That takes an old presigned URL.
+func (c *call) mayIssueWrongIDs() bool {
+	return c.isClockUnconfirmed() && (c.WallClock().Sub(c.authorization.SignedAt) > sigv4.MaxClockSkew)
+}
+
+func (c *call) newClockError() error {
 	return apierror.ServiceUnavailable.Errorf(
 		"the request was signed at %s, and the cluster has not yet confirmed the gateway's time %s",
-		c.authorization.SignedAt.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+		c.authorization.SignedAt.UTC().Format(time.RFC3339), c.WallClock().UTC().Format(time.RFC3339))
 }
 
 // findAccessKey returns the unrevoked key that the request names. The node credential is not an access key.

@@ -4,6 +4,7 @@ package s3
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -177,7 +178,13 @@ func (c *call) serve() error {
 		return err
 	}
 	c.prepareTransfer()
-	return c.runOperation()
+	mayIssueWrongIDs := c.mayIssueWrongIDs()
+	err := c.runOperation()
+	// These are the shard's final refusals of an ID that is too far ahead, and of an upload ID that is too old.
+	if mayIssueWrongIDs && (errors.Is(err, client.ErrInvalidArgument) || errors.Is(err, client.ErrUploadNotFound)) {
+		return c.newClockError()
+	}
+	return err
 }
 
 func (c *call) runOperation() error {
