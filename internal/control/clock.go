@@ -8,13 +8,17 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 )
 
-// minClockCount is the least number of clocks whose median no single one controls.
-const minClockCount = 3
+const (
+	// minClockCount is the least number of clocks whose median no single one controls.
+	minClockCount = 3
+	// maxPairSkewMs is the most by which the clocks of a cluster of two machines may differ and still set its time.
+	maxPairSkewMs = 60_000
+)
 
 // clockComparison is the result of comparing the nodes' wall clocks. Its zero value means that there is none.
 type clockComparison struct {
 	comparedAt time.Time
-	// clusterUnixMs is the median of the machines' clocks at comparedAt.
+	// clusterUnixMs is the median of the machines' clocks at comparedAt, or 0 if two machines disagree.
 	clusterUnixMs int64
 	// skewsMs holds how far each node's clock is ahead of the median, by node ID.
 	skewsMs map[uint32]int64
@@ -43,9 +47,13 @@ func compareClocks(view *clustermap.View, records map[uint32]*nodeRecord, now ti
 	if (len(votes) == 0) || (len(votes) < min(minClockCount, len(machines))) {
 		return clockComparison{}
 	}
+	sortedVotes := slices.Sorted(maps.Values(votes))
 	// Of two middle values the lower one wins, because a clock that is behind expires nothing.
-	medianUnixMs := slices.Sorted(maps.Values(votes))[(len(votes)-1)/2]
-	comparison := clockComparison{comparedAt: now, clusterUnixMs: medianUnixMs, skewsMs: map[uint32]int64{}}
+	medianUnixMs := sortedVotes[(len(votes)-1)/2]
+	comparison := clockComparison{comparedAt: now, skewsMs: map[uint32]int64{}}
+	if (len(votes) >= minClockCount) || (slices.Max(sortedVotes)-medianUnixMs <= maxPairSkewMs) {
+		comparison.clusterUnixMs = medianUnixMs
+	}
 	for nodeID, unixMs := range readings {
 		comparison.skewsMs[nodeID] = unixMs - medianUnixMs
 	}
@@ -66,7 +74,7 @@ func (o *observer) getClusterUnixMs() int64 {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	age := time.Since(o.clocks.comparedAt)
-	if age > maxObservationGap {
+	if (age > maxObservationGap) || (o.clocks.clusterUnixMs == 0) {
 		return 0
 	}
 	return o.clocks.clusterUnixMs + age.Milliseconds()

@@ -43,6 +43,32 @@ func TestOneServerWithClockBehindRefusesNoWrite(t *testing.T) {
 	})
 }
 
+func TestWrongClockOfOneOfTwoMachinesRefusesNoWrite(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		options.MetadataCount = 1
+		options.StorageCount = 2
+		options.Settings.ReplicaCount = 1
+		options.Settings.DataFragments = 1
+		options.Settings.ParityFragments = 1
+		options.ConfigureServer = func(server *config.Server) {
+			server.Machine = "first"
+			if server.Name == "storage-2" {
+				server.Machine = "second"
+			}
+		}
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		for _, offset := range []time.Duration{0, -48 * time.Hour, 48 * time.Hour} {
+			f.GetNode("storage-2").SetClockOffset(offset)
+			time.Sleep(30 * time.Second)
+			f.putObjects()
+			status, err := f.GetStatus()
+			require.NoError(t, err)
+			require.InDelta(t, offset.Abs().Milliseconds(), status.MaxClockSkewMs, 100)
+		}
+	})
+}
+
 func TestStatusAndGaugeShowClockSkew(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		time.Sleep(30 * time.Second)
