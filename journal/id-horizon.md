@@ -57,11 +57,19 @@ jump rule.
 
 ## Repairing a horizon in the future
 
-Any attempt below the horizon may have been judged dead, so lowering it cannot be safe for arbitrary clocks. Leaving it
-keeps a shard read-only for as long as the clock was wrong by. We lower it once, to an hour ahead, which still covers
-every ID of a valid clock, and refuse attempts for an hour. Harm now needs a second clock that is over an hour ahead,
-and a write from it that is delayed for over an hour across the upgrade. Lowering it whenever it is ahead was rejected:
-a majority of clocks that jumps back would then revive forgotten IDs.
+Leaving it keeps a shard read-only for as long as the clock was wrong by. We first lowered it once, to an hour ahead, and
+refused attempts for an hour. But an ID from the wrong clock becomes valid again when true time nears it, and its outcome is
+gone: `TestHorizonInTheFutureRevivesNoID` committed one write twice. The shard cannot tell such an ID from a new one, so no
+delay makes lowering safe, and it was removed.
+
+Repair issues its attempts at the horizon. Once the estimate could fall below the horizon, those were refused as too far
+ahead, so such a shard would have lost data in time. The limit now counts from the horizon too.
+
+## Fewer than three machines
+
+The lower median of two clocks let a storage machine that was behind refuse every put. Two machines now set the cluster's
+time only if they agree within a minute; otherwise each process carries its last sample forward. With one machine, a jump
+ahead is confirmed at once, and expired every valid write ID. That threshold now uses the running minima too.
 
 ## What remains
 

@@ -65,12 +65,6 @@ func (t *transaction) fenceAttempt(attemptID []byte, diskIDs []uint32) *protocol
 	if !t.isAttemptPending(attemptID) {
 		return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED, "attempt %x was aborted, has expired or was already used", attemptID)
 	}
-	if t.isQuarantined() {
-		t.recordDeadAttempt(attemptID)
-		return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED,
-			"shard %d accepts no attempt for %d ms more, because a wrong clock had moved its horizon into the future",
-			t.id, t.state.QuarantineEndMs-t.state.ShardTimeMs)
-	}
 	for _, diskID := range diskIDs {
 		if _, isFenced := t.stats.FencedDisks[diskID]; isFenced {
 			t.recordDeadAttempt(attemptID)

@@ -5,8 +5,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/shard/row"
 )
 
-// IDs below the horizon are refused and their records are dropped, so it must not follow a wrong clock.
-// Two rules see to that (journal/id-horizon.md):
+// IDs below the horizon are refused and their records are dropped, so it never moves back, and must not follow
+// a wrong clock. Two rules see to that (journal/id-horizon.md):
 //
 //   - The clock estimate follows only confirmed clocks, and otherwise advances with shard time.
 //   - The horizon passes a time only after the estimate has been above it for write_id_retention of shard time.
@@ -40,6 +40,7 @@ func (t *transaction) advanceClock(elapsedMs uint64) {
 		window.StartMs = state.ShardTimeMs
 		window.PreviousMinOffsetMs = window.MinOffsetMs
 		window.MinOffsetMs = offsetMs
+		window.HasPreviousPeriod = true
 	}
 	window.MinOffsetMs = min(window.MinOffsetMs, offsetMs)
 }
@@ -48,9 +49,6 @@ func (t *transaction) advanceClock(elapsedMs uint64) {
 // advances from where Revision0 left it, no faster than shard time.
 func (t *transaction) openClockWindow() {
 	state := t.state
-	if limitUnixMs := t.command.LeaderUnixMs + maxFutureMs; state.HorizonUnixMs > limitUnixMs {
-		t.lowerHorizon(limitUnixMs)
-	}
 	state.ClockWindow = &row.ClockWindow{
 		StartMs:             state.ShardTimeMs,
 		MinOffsetMs:         t.command.LeaderUnixMs - int64(state.ShardTimeMs),
@@ -58,31 +56,25 @@ func (t *transaction) openClockWindow() {
 	}
 }
 
-// lowerHorizon repairs a horizon that one wrong clock moved into the future at Revision0. horizonUnixMs is
-// maxFutureMs ahead, so every ID that a valid clock has issued so far stays refused. An attempt from a clock that
-// is further ahead may have been judged dead without a row; the quarantine lets its commit arrive and fail.
-func (t *transaction) lowerHorizon(horizonUnixMs int64) {
-	t.state.HorizonUnixMs = horizonUnixMs
-	t.state.QuarantineEndMs = t.state.ShardTimeMs + maxFutureMs
-	t.trimQueues()
-	t.state.Cursors[queueOutcomeExpiries] = &row.Cursor{}
-}
-
-// isQuarantined reports whether the command's attempt must be refused after lowerHorizon.
-// Repair is exempt, since it has never issued an attempt below the horizon.
-func (t *transaction) isQuarantined() bool {
-	return (t.state.ShardTimeMs < t.state.QuarantineEndMs) && (t.command.GetReplaceFragments() == nil)
-}
-
-// computeOldestWriteMs returns the lowest issue time of an acceptable write ID.
-// It may exceed the horizon, since the refusal only says that the outcome is unknown.
+// computeOldestWriteMs returns the lowest issue time of an acceptable write ID. It may exceed the horizon, since
+// the refusal only says that the outcome is unknown. It follows a jump of the estimate a retention period later.
 func (t *transaction) computeOldestWriteMs() int64 {
-	return max(t.state.HorizonUnixMs, min(t.state.ClockUnixMs, t.command.LeaderUnixMs)-int64(t.state.WriteIdRetentionMs))
+	state := t.state
+	nowUnixMs := min(state.ClockUnixMs, t.command.LeaderUnixMs)
+	window := state.ClockWindow
+	if window != nil {
+		nowUnixMs = min(nowUnixMs, int64(state.ShardTimeMs)+window.MinOffsetMs)
+	}
+	if window.GetHasPreviousPeriod() {
+		nowUnixMs = min(nowUnixMs, int64(state.ShardTimeMs)+window.PreviousMinOffsetMs)
+	}
+	return max(state.HorizonUnixMs, nowUnixMs-int64(state.WriteIdRetentionMs))
 }
 
-// checkIssueTime refuses an ID whose record would outlive the retention period by far.
+// checkIssueTime refuses an ID whose record would outlive the retention period by far. An ID at the horizon
+// passes, so that repair continues if the horizon is in the future. At Revision0 the estimate is never below it.
 func (t *transaction) checkIssueTime(kind string, id []byte, issuedUnixMs int64) *protocol.Error {
-	aheadMs := issuedUnixMs - max(t.state.ClockUnixMs, t.command.LeaderUnixMs)
+	aheadMs := issuedUnixMs - max(t.state.ClockUnixMs, t.command.LeaderUnixMs, t.state.HorizonUnixMs)
 	if aheadMs <= maxFutureMs {
 		return nil
 	}

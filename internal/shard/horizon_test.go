@@ -86,38 +86,42 @@ func TestHorizonKeepsAdvancingAfterUpgrade(t *testing.T) {
 	}
 }
 
-func TestUpgradeRepairsHorizonInTheFuture(t *testing.T) {
-	r := newReplicaAtRevision(t, protocol.Revision0)
-	forgotten := r.newPut("key")
-	r.requireOutcome(kindCommitted, forgotten)
-	r.leaderSkewMs = testYearMs
-	future := r.newPut("key")
-	future.GetCommit().Write = r.newWriteV8()
-	future.GetCommit().Write.IssuedUnixMs += testYearMs
-	r.requireOutcome(kindCommitted, future)
-	r.advanceTime(3 * testRetentionMs)
+// moveHorizonAhead lets a leader's clock that is ahead by skewMs move the horizon as far, and corrects that clock.
+// It returns a committed put whose outcome the horizon has dropped.
+func (r *replica) moveHorizonAhead(skewMs int64) *protocol.Command {
+	r.leaderSkewMs = skewMs
+	put := r.newPutWithSkew(skewMs)
+	r.requireOutcome(kindCommitted, put)
+	r.advanceTime(4 * testRetentionMs)
 	r.leaderSkewMs = 0
-	r.advanceTime(testRetentionMs)
-	r.requireRefusal(protocol.Code_WRITE_ID_EXPIRED, r.newPut("key"))
-	// The storage servers delete the fragments of both puts.
-	deadPuts := []*protocol.Command{r.newPutWithSkew(maxFutureMs), r.newPutWithSkew(maxFutureMs + 60_000)}
-	for _, put := range deadPuts {
-		r.requireVerdict(verdictDead, put.GetCommit().Stripe)
-		copy(put.GetCommit().Write.Id, rowKey{}.addUnixMilli(r.nowUnixMs+maxFutureMs+60_000))
-	}
+	require.Greater(r.t, r.shard.GetStats().HorizonUnixMs, r.nowUnixMs+maxFutureMs)
+	return put
+}
+
+func TestHorizonInTheFutureRevivesNoID(t *testing.T) {
+	const skewMs = 5 * maxFutureMs / 2
+	r := newReplicaAtRevision(t, protocol.Revision0)
+	collected := r.newPutWithSkew(skewMs).GetCommit().Stripe
+	committed := r.moveHorizonAhead(skewMs)
+	r.requireVerdict(verdictDead, collected)
 
 	r.revision = protocol.Revision1
-	r.advanceTime(maxFutureMs / 2)
-	r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, deadPuts[1])
-	r.advanceTime(maxFutureMs/2 + MaxTickElapsedMs)
-	for _, put := range deadPuts {
-		r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, put)
+	r.advanceTime(skewMs - maxFutureMs)
+	r.requireRefusal(protocol.Code_WRITE_ID_EXPIRED, r.restagePut(committed))
+	r.requireVerdict(verdictDead, collected)
+	r.advanceTime(maxFutureMs)
+	r.putObject("key")
+}
+
+func TestRepairProceedsWithHorizonInTheFuture(t *testing.T) {
+	for revision := range protocol.LatestRevision + 1 {
+		r := newReplicaAtRevision(t, revision)
+		stripe := r.moveHorizonAhead(testYearMs).GetCommit().Stripe
+		r.revision = protocol.LatestRevision
+		r.applyTick(0)
+		// Package repair issues no attempt below the horizon.
+		replace := r.newReplace(stripe, 4)
+		copy(replace.GetReplaceFragments().AttemptId, rowKey{}.addUnixMilli(r.shard.GetStats().HorizonUnixMs))
+		r.requireSuccess(replace)
 	}
-	r.requireRefusal(protocol.Code_WRITE_ID_EXPIRED, r.restagePut(forgotten))
-	put := r.newPut("key")
-	put.GetCommit().Write = r.newWriteV8()
-	r.requireOutcome(kindCommitted, put)
-	r.requireOutcome(kindCommitted, r.newDelete("key"))
-	r.advanceTime(60_000)
-	r.requireNoLeak()
 }

@@ -209,14 +209,19 @@ func TestShardRecoversFromWrongClockOnLeaderAndClient(t *testing.T) {
 
 func TestClockJumpDoesNotExpireOutcomes(t *testing.T) {
 	for revision := range protocol.LatestRevision + 1 {
-		r := newReplicaAtRevision(t, revision)
-		put := r.newPut("key")
-		r.requireOutcome(kindCommitted, put)
-		r.leaderSkewMs = testYearMs
-		r.isClockUnconfirmed = true
-		r.advanceTime(testRetentionMs / 2)
-		r.requireOutcome(kindCommitted, newResolve(put))
-		r.putObject("key")
+		for _, isClockUnconfirmed := range []bool{false, true} {
+			for _, jumpTimeMs := range []uint64{0, testRetentionMs - 1000, 3*testRetentionMs - 1000} {
+				r := newReplicaAtRevision(t, revision)
+				r.advanceTime(jumpTimeMs)
+				put := r.newPut("key")
+				r.requireOutcome(kindCommitted, put)
+				r.leaderSkewMs = testYearMs
+				r.isClockUnconfirmed = isClockUnconfirmed
+				r.advanceTime(testRetentionMs / 2)
+				r.requireOutcome(kindCommitted, newResolve(put))
+				r.putObject("key")
+			}
+		}
 	}
 }
 

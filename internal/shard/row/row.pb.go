@@ -45,11 +45,9 @@ type State struct {
 	ReleasePosition []byte `protobuf:"bytes,12,opt,name=release_position,json=releasePosition,proto3" json:"release_position,omitempty"`
 	HasMoreWork     bool   `protobuf:"varint,13,opt,name=has_more_work,json=hasMoreWork,proto3" json:"has_more_work,omitempty"`
 	// Unset until the first tick at Revision1 with a confirmed clock.
-	ClockWindow *ClockWindow `protobuf:"bytes,20,opt,name=clock_window,json=clockWindow,proto3" json:"clock_window,omitempty"`
-	// Until this shard time, no client's attempt is accepted, because the horizon was lowered.
-	QuarantineEndMs uint64 `protobuf:"varint,21,opt,name=quarantine_end_ms,json=quarantineEndMs,proto3" json:"quarantine_end_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	ClockWindow   *ClockWindow `protobuf:"bytes,20,opt,name=clock_window,json=clockWindow,proto3" json:"clock_window,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -180,13 +178,6 @@ func (x *State) GetClockWindow() *ClockWindow {
 	return nil
 }
 
-func (x *State) GetQuarantineEndMs() uint64 {
-	if x != nil {
-		return x.QuarantineEndMs
-	}
-	return 0
-}
-
 // ClockWindow holds the lowest offset, clock_unix_ms minus shard_time_ms, in each of two consecutive periods.
 // A period lasts for write_id_retention of shard time.
 type ClockWindow struct {
@@ -195,8 +186,10 @@ type ClockWindow struct {
 	StartMs             uint64 `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
 	MinOffsetMs         int64  `protobuf:"varint,2,opt,name=min_offset_ms,json=minOffsetMs,proto3" json:"min_offset_ms,omitempty"`
 	PreviousMinOffsetMs int64  `protobuf:"varint,3,opt,name=previous_min_offset_ms,json=previousMinOffsetMs,proto3" json:"previous_min_offset_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Unset during the first period, when previous_min_offset_ms only bounds the horizon.
+	HasPreviousPeriod bool `protobuf:"varint,4,opt,name=has_previous_period,json=hasPreviousPeriod,proto3" json:"has_previous_period,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClockWindow) Reset() {
@@ -248,6 +241,13 @@ func (x *ClockWindow) GetPreviousMinOffsetMs() int64 {
 		return x.PreviousMinOffsetMs
 	}
 	return 0
+}
+
+func (x *ClockWindow) GetHasPreviousPeriod() bool {
+	if x != nil {
+		return x.HasPreviousPeriod
+	}
+	return false
 }
 
 // Cursor holds two keys of a queue, without the shard's prefix and the table tag.
@@ -1001,7 +1001,7 @@ var File_row_proto protoreflect.FileDescriptor
 
 const file_row_proto_rawDesc = "" +
 	"\n" +
-	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\"\xe2\x04\n" +
+	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\"\xb6\x04\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1018,12 +1018,12 @@ const file_row_proto_rawDesc = "" +
 	"\acursors\x18\v \x03(\v2\x13.cpstore.row.CursorR\acursors\x12)\n" +
 	"\x10release_position\x18\f \x01(\fR\x0freleasePosition\x12\"\n" +
 	"\rhas_more_work\x18\r \x01(\bR\vhasMoreWork\x12;\n" +
-	"\fclock_window\x18\x14 \x01(\v2\x18.cpstore.row.ClockWindowR\vclockWindow\x12*\n" +
-	"\x11quarantine_end_ms\x18\x15 \x01(\x04R\x0fquarantineEndMs\"\x81\x01\n" +
+	"\fclock_window\x18\x14 \x01(\v2\x18.cpstore.row.ClockWindowR\vclockWindow\"\xb1\x01\n" +
 	"\vClockWindow\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x04R\astartMs\x12\"\n" +
 	"\rmin_offset_ms\x18\x02 \x01(\x03R\vminOffsetMs\x123\n" +
-	"\x16previous_min_offset_ms\x18\x03 \x01(\x03R\x13previousMinOffsetMs\"@\n" +
+	"\x16previous_min_offset_ms\x18\x03 \x01(\x03R\x13previousMinOffsetMs\x12.\n" +
+	"\x13has_previous_period\x18\x04 \x01(\bR\x11hasPreviousPeriod\"@\n" +
 	"\x06Cursor\x12\x1c\n" +
 	"\tprocessed\x18\x01 \x01(\fR\tprocessed\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\fR\atrimmed\"\x8e\x02\n" +

@@ -38,7 +38,6 @@ func (m *State) CloneVT() *State {
 	r.StaleGarbageMs = m.StaleGarbageMs
 	r.HasMoreWork = m.HasMoreWork
 	r.ClockWindow = m.ClockWindow.CloneVT()
-	r.QuarantineEndMs = m.QuarantineEndMs
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*Cursor, len(rhs))
 		for k, v := range rhs {
@@ -70,6 +69,7 @@ func (m *ClockWindow) CloneVT() *ClockWindow {
 	r.StartMs = m.StartMs
 	r.MinOffsetMs = m.MinOffsetMs
 	r.PreviousMinOffsetMs = m.PreviousMinOffsetMs
+	r.HasPreviousPeriod = m.HasPreviousPeriod
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -432,9 +432,6 @@ func (this *State) EqualVT(that *State) bool {
 	if !this.ClockWindow.EqualVT(that.ClockWindow) {
 		return false
 	}
-	if this.QuarantineEndMs != that.QuarantineEndMs {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -458,6 +455,9 @@ func (this *ClockWindow) EqualVT(that *ClockWindow) bool {
 		return false
 	}
 	if this.PreviousMinOffsetMs != that.PreviousMinOffsetMs {
+		return false
+	}
+	if this.HasPreviousPeriod != that.HasPreviousPeriod {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -833,13 +833,6 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.QuarantineEndMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuarantineEndMs))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa8
-	}
 	if m.ClockWindow != nil {
 		size, err := m.ClockWindow.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -963,6 +956,16 @@ func (m *ClockWindow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasPreviousPeriod {
+		i--
+		if m.HasPreviousPeriod {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.PreviousMinOffsetMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousMinOffsetMs))
@@ -1738,9 +1741,6 @@ func (m *State) SizeVT() (n int) {
 		l = m.ClockWindow.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.QuarantineEndMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuarantineEndMs))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1759,6 +1759,9 @@ func (m *ClockWindow) SizeVT() (n int) {
 	}
 	if m.PreviousMinOffsetMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousMinOffsetMs))
+	}
+	if m.HasPreviousPeriod {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2390,25 +2393,6 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 21:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuarantineEndMs", wireType)
-			}
-			m.QuarantineEndMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.QuarantineEndMs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2517,6 +2501,26 @@ func (m *ClockWindow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPreviousPeriod", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPreviousPeriod = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
