@@ -105,7 +105,10 @@ func TestRevocationStopsTransfersInProgress(t *testing.T) {
 		content := testutil.GenerateBytes(16 << 20)
 		f.put("/runs/large", content)
 		user := f.withGrants(readWriteGrant)
-		upload := user.dial().sendHeader("PUT /runs/key", "Content-Length: 4").sendBytes([]byte("ab"))
+		upload := user.dial().sendHeader("PUT /runs/key", "Content-Length: 4", "Expect: 100-continue")
+		// This status shows that the upload is authenticated before the revocation.
+		upload.receive().requireStatus(http.StatusContinue)
+		upload.sendBytes([]byte("ab"))
 		response, err := http.ReadResponse(user.dial().sendHeader("GET /runs/large").reader, nil)
 		require.NoError(f, err)
 		defer response.Body.Close()
