@@ -39,6 +39,12 @@ var replicaMoves = []replicaMove{
 	{"remove 1 of 6", makeReplicaIDs(1, 2, 3, 4, 5, 6), makeReplicaIDs(2, 3, 4, 5, 6)},
 }
 
+func listTestedMoves() []replicaMove {
+	return slices.DeleteFunc(slices.Clone(replicaMoves), func(move replicaMove) bool {
+		return testing.Short() && move.name != "replace 1 of 3"
+	})
+}
+
 func (m replicaMove) listAddedIDs() []uint64 { return subtractIDs(m.newVoters, m.oldVoters) }
 
 func (m replicaMove) listReplicaIDs() []uint64 { return slices.Concat(m.oldVoters, m.listAddedIDs()) }
@@ -169,7 +175,7 @@ func (c *testCluster) storeStates(move replicaMove, replicaID uint64, states []m
 // TestMoveFinishesFromEveryState starts one group from each combination of log lengths and commit indexes that an
 // interrupted move can leave, without the lost replicas. It samples the combinations unless -move-states is large.
 func TestMoveFinishesFromEveryState(t *testing.T) {
-	for _, move := range replicaMoves {
+	for _, move := range listTestedMoves() {
 		// Node 1 may leave and the last node may join. The nodes between them are interchangeable.
 		lastID := uint32(len(move.listReplicaIDs()))
 		for _, lostNodeIDs := range [][]uint32{{}, {1}, {2}, {lastID}, {1, 2}, {1, lastID}, {2, 3}, {2, lastID}} {
@@ -199,7 +205,20 @@ func (c *testCluster) finishMove(move replicaMove, lostIDs []uint64) {
 	}
 }
 
-func resumeMoves(t *testing.T, move replicaMove, lostIDs []uint64, states []moveState) {
+// Only the leaving replica can be elected. It commits the leave-joint entry, which ends its leadership.
+func TestLeaderThatRemovesItselfNominatesSuccessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		move := replicaMove{oldVoters: makeReplicaIDs(1, 2, 3), newVoters: makeReplicaIDs(2, 3, 4)}
+		longLog := replicaProgress{lastIndex: leaveJointIndex, commitIndex: enterJointIndex}
+		shortLog := replicaProgress{lastIndex: enterJointIndex, commitIndex: enterJointIndex}
+		state := moveState{1: longLog, 2: longLog, 3: shortLog, 4: shortLog}
+		const minElectionTimeout = (raftElectionTicks - 1) * ticksPerRaftTick * tickInterval
+		require.Less(t, resumeMoves(t, move, makeReplicaIDs(2), []moveState{state}), minElectionTimeout)
+	})
+}
+
+// resumeMoves finishes a move from each state, and returns the time until all groups had a leader.
+func resumeMoves(t *testing.T, move replicaMove, lostIDs []uint64, states []moveState) (electionTime time.Duration) {
 	c := startCluster(t, len(move.listReplicaIDs()), 0, 0)
 	for _, node := range c.nodes {
 		c.crash(node.id)
@@ -211,7 +230,7 @@ func resumeMoves(t *testing.T, move replicaMove, lostIDs []uint64, states []move
 	}
 	for groupID, state := range states {
 		hasLeader := func() bool { return c.findLeader(uint32(groupID)) != 0 }
-		c.waitUntil(fmt.Sprintf("state %v has a leader", state), hasLeader)
+		electionTime += c.waitUntil(fmt.Sprintf("state %v has a leader", state), hasLeader)
 	}
 	c.finishMove(move, lostIDs)
 	entries := move.makeLog(t)
@@ -223,12 +242,13 @@ func resumeMoves(t *testing.T, move replicaMove, lostIDs []uint64, states []move
 			}
 		}
 	}
+	return electionTime
 }
 
 // TestMoveSurvivesCrashAtEveryStep moves replicas under load. The groups start 1 ms apart, which is the network's
 // delay, so one crash interrupts them at all steps.
 func TestMoveSurvivesCrashAtEveryStep(t *testing.T) {
-	for _, move := range replicaMoves {
+	for _, move := range listTestedMoves() {
 		lastID := uint32(len(move.listReplicaIDs()))
 		for leaderID := uint32(1); leaderID <= uint32(min(len(move.oldVoters), 2)); leaderID++ {
 			for _, crashedID := range slices.Compact([]uint32{1, 2, lastID}) {
