@@ -162,7 +162,7 @@ func (c *testCluster) getHost(nodeID uint32) *Host { return c.nodes[nodeID-1].ho
 
 func (c *testCluster) openHost(nodeID uint32) (*Host, error) {
 	node := c.nodes[nodeID-1]
-	fileSystem := errorfs.Wrap(node.memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	fileSystem := errorfs.Wrap(cloneSafeFS{node.memory}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if onOperation := node.onOperation.Load(); onOperation != nil {
 			return (*onOperation)(operation)
 		}
@@ -189,7 +189,27 @@ func (c *testCluster) restart(nodeID uint32) *Host {
 	return host
 }
 
+// cloneMutex keeps MemFS.CrashClone from overlapping Link and ReuseForWrite. They take the clone's read lock
+// recursively, so they deadlock with it.
+var cloneMutex sync.Mutex
+
+type cloneSafeFS struct{ *vfs.MemFS }
+
+func (f cloneSafeFS) Link(oldName, newName string) error {
+	cloneMutex.Lock()
+	defer cloneMutex.Unlock()
+	return f.MemFS.Link(oldName, newName)
+}
+
+func (f cloneSafeFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	cloneMutex.Lock()
+	defer cloneMutex.Unlock()
+	return f.MemFS.ReuseForWrite(oldName, newName, category)
+}
+
 func cloneAfterCrash(memory *vfs.MemFS) *vfs.MemFS {
+	cloneMutex.Lock()
+	defer cloneMutex.Unlock()
 	return memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rand.IntN(3), RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
 }
 
