@@ -71,6 +71,7 @@ type Server struct {
 	metrics metrics
 	repair  *repair.Service
 
+	announcer     announcer
 	isServing     atomic.Bool
 	isHandingOver atomic.Bool
 
@@ -95,6 +96,7 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 		options:      options,
 		transport:    raftTransport{router: options.Router, pool: options.Router.Pool().Fork()},
 		done:         make(chan struct{}),
+		announcer:    announcer{changed: make(chan struct{}, 1)},
 		shardsByID:   map[uint32]*shardState{},
 		readSessions: newReadSessions(options.Router.View, options.CacheBytes),
 		deleteSlots:  semaphore.NewWeighted(maxConcurrentDeletes),
@@ -167,6 +169,7 @@ func (s *Server) run() error {
 	s.workers.Go(s.runMaintenance)
 	s.workers.Go(func() { s.readSessions.runReplication(s.ctx, s.options.Router.Pool(), s.options.Node.Name) })
 	s.registerHandlers()
+	s.workers.Go(func() { s.announcer.runAnnouncements(s.ctx, s.options.Server) })
 	s.options.Agent.StartHeartbeats(nodeID, s.fillHeartbeat)
 	s.isServing.Store(true)
 	s.options.Logger.Info("the metadata server has joined the cluster", "node_id", nodeID)

@@ -87,6 +87,7 @@ func (s *Server) getShardCount(genesis *protocol.ClusterMap) int {
 }
 
 func (s *Server) handleLeaderChange(groupID uint32, isLeader bool) {
+	s.announcer.recordChange(groupID, isLeader)
 	if groupID == protocol.ControlGroupID {
 		return
 	}

@@ -430,6 +430,52 @@ func (x *LookupRoute) GetNodeIds() []uint32 {
 	return nil
 }
 
+// Announcement is a hint that a metadata server sends to all its clients.
+type Announcement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The groups that the server has begun to lead.
+	LedGroupIds   []uint32 `protobuf:"varint,1,rep,packed,name=led_group_ids,json=ledGroupIds,proto3" json:"led_group_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Announcement) Reset() {
+	*x = Announcement{}
+	mi := &file_rpc_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Announcement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Announcement) ProtoMessage() {}
+
+func (x *Announcement) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
+func (*Announcement) Descriptor() ([]byte, []int) {
+	return file_rpc_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Announcement) GetLedGroupIds() []uint32 {
+	if x != nil {
+		return x.LedGroupIds
+	}
+	return nil
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -438,7 +484,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_rpc_proto_msgTypes[2]
+	mi := &file_rpc_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +496,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_proto_msgTypes[2]
+	mi := &file_rpc_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +509,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_rpc_proto_rawDescGZIP(), []int{2}
+	return file_rpc_proto_rawDescGZIP(), []int{3}
 }
 
 // Handshake is each of the four messages that open a connection: see docs/formats/wire.md.
@@ -481,7 +527,7 @@ type Handshake struct {
 
 func (x *Handshake) Reset() {
 	*x = Handshake{}
-	mi := &file_rpc_proto_msgTypes[3]
+	mi := &file_rpc_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +539,7 @@ func (x *Handshake) String() string {
 func (*Handshake) ProtoMessage() {}
 
 func (x *Handshake) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_proto_msgTypes[3]
+	mi := &file_rpc_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +552,7 @@ func (x *Handshake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handshake.ProtoReflect.Descriptor instead.
 func (*Handshake) Descriptor() ([]byte, []int) {
-	return file_rpc_proto_rawDescGZIP(), []int{3}
+	return file_rpc_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Handshake) GetClusterId() string {
@@ -556,7 +602,9 @@ const file_rpc_proto_rawDesc = "" +
 	"\x05route\x18\b \x01(\v2\x14.cpstore.LookupRouteR\x05route\"N\n" +
 	"\vLookupRoute\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12\x19\n" +
-	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\a\n" +
+	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"2\n" +
+	"\fAnnouncement\x12\"\n" +
+	"\rled_group_ids\x18\x01 \x03(\rR\vledGroupIds\"\a\n" +
 	"\x05Empty\"\x93\x01\n" +
 	"\tHandshake\x12\x1d\n" +
 	"\n" +
@@ -654,14 +702,15 @@ func file_rpc_proto_rawDescGZIP() []byte {
 }
 
 var file_rpc_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rpc_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_rpc_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_rpc_proto_goTypes = []any{
-	(Method)(0),         // 0: cpstore.Method
-	(Code)(0),           // 1: cpstore.Code
-	(*Error)(nil),       // 2: cpstore.Error
-	(*LookupRoute)(nil), // 3: cpstore.LookupRoute
-	(*Empty)(nil),       // 4: cpstore.Empty
-	(*Handshake)(nil),   // 5: cpstore.Handshake
+	(Method)(0),          // 0: cpstore.Method
+	(Code)(0),            // 1: cpstore.Code
+	(*Error)(nil),        // 2: cpstore.Error
+	(*LookupRoute)(nil),  // 3: cpstore.LookupRoute
+	(*Announcement)(nil), // 4: cpstore.Announcement
+	(*Empty)(nil),        // 5: cpstore.Empty
+	(*Handshake)(nil),    // 6: cpstore.Handshake
 }
 var file_rpc_proto_depIdxs = []int32{
 	1, // 0: cpstore.Error.code:type_name -> cpstore.Code
@@ -685,7 +734,7 @@ func file_rpc_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rpc_proto_rawDesc), len(file_rpc_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

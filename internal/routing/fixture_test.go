@@ -38,6 +38,8 @@ type fakeCluster struct {
 	onPropose    func(ctx context.Context, nodeID uint32) error
 	proposeCount atomic.Int64
 	getMapCount  atomic.Int64
+	// servers is indexed by node ID.
+	servers [nodeCount + 1]*rpc.Server
 
 	mutex sync.Mutex
 	// views holds each server's cached map; element 0 is the control group's.
@@ -124,6 +126,7 @@ func (c *fakeCluster) startServer(nodeID uint32) {
 	require.NoError(c.t, err)
 	go server.Serve(listener) //nolint:errcheck // It fails when the test crashes the host.
 	c.t.Cleanup(server.Close)
+	c.servers[nodeID] = server
 }
 
 func (c *fakeCluster) newRouter(credential rpc.Credential, seedIDs ...uint32) *Router {

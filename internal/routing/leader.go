@@ -20,6 +20,10 @@ const (
 	// All calls to a group without a known leader share probesPerSecond tries, however many they are.
 	probesPerSecond = 20
 	probeBurst      = 5
+	// A replica that knows no usable leader is not asked again for probePause, if servers announce new leaders.
+	probePause = 500 * time.Millisecond
+	// handoverGracePeriod is how long a call waits for a replaced leader that still appears responsive.
+	handoverGracePeriod = 50 * time.Millisecond
 )
 
 // leaderCache tracks the leader of one group.
@@ -35,6 +39,8 @@ type leaderCache struct {
 	mutex sync.Mutex
 	// changed, if not nil, is closed when a new leader is learned.
 	changed chan struct{}
+	// probeTimes holds, by address, the end of a replica's probePause.
+	probeTimes map[string]time.Time
 }
 
 // getLeaderCache waits for the first map, unless the group is the control group, which the seeds lead to.
@@ -92,6 +98,38 @@ func (c *leaderCache) watch() <-chan struct{} {
 		c.changed = make(chan struct{})
 	}
 	return c.changed
+}
+
+func (c *leaderCache) pauseProbes(address string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.probeTimes == nil {
+		c.probeTimes = map[string]time.Time{}
+	}
+	c.probeTimes[address] = time.Now().Add(async.AddJitter(probePause, 50, 100))
+}
+
+func (c *leaderCache) getProbeTime(address string) time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.probeTimes[address]
+}
+
+// handleAnnouncement makes address the cached leader of the announced groups. An outdated one costs a redirect.
+func (r *Router) handleAnnouncement(address string, message []byte) {
+	announcement := &protocol.Announcement{}
+	err := announcement.UnmarshalVT(message)
+	// With a map, getLeaderCache does not block.
+	if (err != nil) || (r.view.Load() == nil) {
+		return
+	}
+	for _, groupID := range announcement.LedGroupIds {
+		cache, err := r.getLeaderCache(r.ctx, groupID)
+		if err == nil {
+			cache.setAddress(address)
+			cache.lookupRoute.Store(nil)
+		}
+	}
 }
 
 // getUsableLeader returns the cached leader's address, or "" if there is none or it is unresponsive.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/buffer"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -94,6 +95,10 @@ type Call struct {
 	isOneWay   bool
 	isAnswered atomic.Bool
 	reply      frame
+	// deadline is zero if the caller sent no timeout.
+	deadline time.Time
+	// share is sent in the method field of the answer.
+	share uint16
 }
 
 func (c *Call) decodeRequest(request Message, encoded []byte) error {
@@ -176,7 +181,9 @@ func (c *Call) answer(kind frameKind, message Message, payload *buffer.Buffer) {
 
 func (c *Call) encodeReply(kind frameKind, message Message, payload *buffer.Buffer) error {
 	c.reply.ownedPayload = payload
-	if err := c.reply.encode(prefix{kind: kind, callID: c.id}, message, [][]byte{payload.GetBytes()}, false); err != nil {
+	p := prefix{kind: kind, method: protocol.Method(c.share), callID: c.id}
+	err := c.reply.encode(p, message, [][]byte{payload.GetBytes()}, false)
+	if err != nil {
 		return protocol.Errorf(protocol.Code_INTERNAL, "cannot send the reply: %v", err)
 	}
 	c.reply.costBytes += cap(payload.GetBytes())

@@ -59,6 +59,9 @@ type Server struct {
 	nodeRequestBytes atomic.Int64
 	replyBytes       atomic.Int64
 
+	activity activity
+
+	expiryCounter           prometheus.Counter
 	overloadCounter         prometheus.Counter
 	handshakeFailureCounter prometheus.Counter
 	warningSampler          rate.Sometimes
@@ -83,6 +86,7 @@ func NewServer(options ServerOptions) *Server {
 	options.MaxMemoryBytes = cmp.Or(options.MaxMemoryBytes, defaultMaxMemoryBytes)
 	s := &Server{
 		options:        options,
+		activity:       activity{startTime: time.Now()},
 		connections:    map[*serverConnection]struct{}{},
 		admittedCounts: map[bool]int{},
 		usageByKey:     map[string]*keyUsage{},
@@ -96,6 +100,8 @@ func NewServer(options ServerOptions) *Server {
 func (s *Server) registerMetrics(factory promauto.Factory) {
 	s.overloadCounter = factory.NewCounter(prometheus.CounterOpts{
 		Name: "cpstore_rpc_overloaded_total", Help: "Requests refused because a memory limit was reached."})
+	s.expiryCounter = factory.NewCounter(prometheus.CounterOpts{
+		Name: "cpstore_rpc_expired_total", Help: "Queued requests dropped because the caller's timeout had passed."})
 	s.handshakeFailureCounter = factory.NewCounter(prometheus.CounterOpts{
 		Name: "cpstore_rpc_handshake_failures_total", Help: "Connections that failed to authenticate."})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cpstore_rpc_request_bytes", Help: "Memory charged to unanswered requests."},

@@ -45,6 +45,8 @@ type serverConnection struct {
 
 	requestBytes atomic.Int64
 	callCount    atomic.Int64
+	// hasMadeCall is false for a connection that has sent only one-way requests.
+	hasMadeCall atomic.Bool
 	// drained wakes the read goroutine while isPaused.
 	isPaused atomic.Bool
 	drained  chan struct{}
@@ -53,6 +55,9 @@ type serverConnection struct {
 	isCorked      bool
 	keepAliveTime time.Time
 	arrival       arrival
+	// share was computed in the period with activePeriodNumber.
+	share              uint16
+	activePeriodNumber int64
 }
 
 func newServerConnection(server *Server, conn net.Conn) *serverConnection {
@@ -151,6 +156,11 @@ func (c *serverConnection) serveFrame() error {
 
 func (c *serverConnection) serveRequest(p prefix) error {
 	call := &Call{connection: c, id: p.callID, isOneWay: p.kind == kindOneWay}
+	if !call.isOneWay {
+		call.deadline = decodeDeadline(p.callID)
+		call.share = c.updateShare(p.method)
+		c.hasMadeCall.Store(true)
+	}
 	c.callCount.Add(1)
 	handler, err := c.server.findHandler(p.method, c.keyID)
 	if err == nil {

@@ -1,0 +1,34 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+)
+
+// A waiter pings its leader only every few seconds, so it depends on the new leader's announcement.
+func TestWaiterFollowsAnnouncedLeader(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		waiter := f.newClient("waiter")
+		leader := f.getShardLeader("manifest")
+		// A listing connects the waiter to every leader, and the map polls to any other server.
+		_, err := waiter.ListPage(f.ctx, bucket, client.ListOptions{})
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		endTimes := make(chan time.Time, 1)
+		go func() {
+			_, err := waiter.Wait(f.ctx, bucket, "manifest", 0)
+			assert.NoError(t, err)
+			endTimes <- time.Now()
+		}()
+		time.Sleep(100 * time.Millisecond)
+		startTime := time.Now()
+		leader.PowerOff()
+		f.putData("manifest", []byte("content"))
+		require.Less(t, (<-endTimes).Sub(startTime), time.Second)
+	})
+}

@@ -1,0 +1,47 @@
+package rpc
+
+import (
+	"math"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// timeoutShift is the position of a call's timeout in its call ID. The timeout is in milliseconds and relative,
+// so that it needs no common clock. 0 means none. A server of v0.1.0 treats the whole ID as opaque.
+const timeoutShift = 48
+
+// encodeTimeout returns the upper bits of the ID of a call with the given deadline, which may be zero.
+func encodeTimeout(deadline time.Time) uint64 {
+	if deadline.IsZero() {
+		return 0
+	}
+	// Rounding up keeps the server's deadline after the caller's.
+	timeoutMs := max(time.Until(deadline).Milliseconds(), 0) + 1
+	if timeoutMs > math.MaxUint16 {
+		return 0
+	}
+	return uint64(timeoutMs) << timeoutShift
+}
+
+// decodeDeadline returns the deadline of a call that has just arrived, or the zero time.
+func decodeDeadline(callID uint64) time.Time {
+	timeoutMs := callID >> timeoutShift
+	if timeoutMs == 0 {
+		return time.Time{}
+	}
+	return time.Now().Add(time.Duration(timeoutMs) * time.Millisecond)
+}
+
+// CheckDeadline returns an error that implies no effect if the caller no longer waits for the answer, because its
+// timeout has passed or its connection has closed. A handler calls it when the request leaves a queue.
+func (c *Call) CheckDeadline() error {
+	if c.Context().Err() != nil {
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "the connection closed while the request was queued")
+	}
+	if c.deadline.IsZero() || (time.Until(c.deadline) > 0) {
+		return nil
+	}
+	c.connection.server.expiryCounter.Inc()
+	return protocol.Errorf(protocol.Code_OVERLOADED, "the caller's timeout passed while the request was queued")
+}
