@@ -39,12 +39,12 @@ type TCP struct{}
 
 // Dial connects without keep-alive probes: pings cover a connection that is in use.
 func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAlive: -1, Control: disableLoopbackPacing}
+	dialer := net.Dialer{KeepAlive: -1, Control: disablePacing}
 	return dialer.DialContext(ctx, "tcp", address)
 }
 
 // Listen accepts connections whose infrequent keep-alive probes free those of unreachable clients.
 func (TCP) Listen(address string) (net.Listener, error) {
-	config := net.ListenConfig{Control: disableLoopbackPacing, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 10 * time.Minute}}
+	config := net.ListenConfig{Control: disablePacing, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 10 * time.Minute}}
 	return config.Listen(context.Background(), "tcp", address)
 }

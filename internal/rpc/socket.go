@@ -63,6 +63,7 @@ func newSocket(conn net.Conn, receiveCount *atomic.Uint64) *socket {
 	// A wrapper that embeds a TCPConn may rely on seeing every Read and Write, so only the concrete type qualifies.
 	if tcpConn, isTCP := conn.(*net.TCPConn); isTCP {
 		s.rawConn, _ = tcpConn.SyscallConn()
+		avoidSlowStart(s.rawConn)
 		s.readCallback, s.writeCallback = s.readDescriptor, s.writeDescriptor
 	}
 	return s

@@ -1,0 +1,61 @@
+package rpc
+
+import (
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// journal/tcp-settings.md has the measurements. A socket works without these options, so their errors are ignored.
+
+const (
+	// initialWindowSegments is the congestion window of a new connection, and after slow start after idle.
+	initialWindowSegments = 10
+	// burstBytes holds a fragment of a small object.
+	burstBytes = 64 << 10
+
+	slowStartAfterIdleSysctl = "net.ipv4.tcp_slow_start_after_idle"
+)
+
+var (
+	getDefaultCongestionControl = sync.OnceValue(func() string { return readSysctl("net.ipv4.tcp_congestion_control") })
+	hasSlowStartAfterIdle       = sync.OnceValue(func() bool { return readSysctl(slowStartAfterIdleSysctl) != "0" })
+)
+
+// readSysctl returns "" if the value is unreadable.
+func readSysctl(name string) string {
+	value, _ := os.ReadFile("/proc/sys/" + strings.ReplaceAll(name, ".", "/"))
+	return strings.TrimSpace(string(value))
+}
+
+// disablePacing selects Cubic or, where that needs a privilege, Reno. BBR would pace each burst of a mostly
+// idle connection at a rate estimated from few samples. It runs before connect or listen, so BBR never starts.
+func disablePacing(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(fd uintptr) {
+		err := setCongestionControl(fd, "cubic")
+		if err != nil {
+			_ = setCongestionControl(fd, "reno")
+		}
+	})
+}
+
+// avoidSlowStart restores the system's congestion control on an established connection whose window after an idle
+// period is less than burstBytes. BBR is exempt from slow start after idle, which costs more than its pacing.
+func avoidSlowStart(socket syscall.RawConn) {
+	if !hasSlowStartAfterIdle() {
+		return
+	}
+	_ = socket.Control(func(fd uintptr) {
+		segmentBytes, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG)
+		if err == nil && initialWindowSegments*segmentBytes < burstBytes {
+			_ = setCongestionControl(fd, getDefaultCongestionControl())
+		}
+	})
+}
+
+func setCongestionControl(fd uintptr, name string) error {
+	return unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+}

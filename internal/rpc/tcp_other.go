@@ -1,0 +1,9 @@
+//go:build !linux
+
+package rpc
+
+import "syscall"
+
+func disablePacing(string, string, syscall.RawConn) error { return nil }
+
+func avoidSlowStart(syscall.RawConn) {}
