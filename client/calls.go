@@ -126,6 +126,11 @@ func (c *Client) useKey(ctx context.Context, operation, bucket, key string, use 
 
 // callGroup sends request to a Raft group's leader. See convertError for undecided.
 func (c *Client) callGroup(ctx context.Context, groupID uint32, request rpc.Request, undecided error) error {
+	return c.runStep(ctx, undecided, func(ctx context.Context) error { return c.router.CallGroup(ctx, groupID, request) })
+}
+
+// runStep runs one call of the router within the step's timeout. See convertError for undecided.
+func (c *Client) runStep(ctx context.Context, undecided error, call func(context.Context) error) error {
 	if c.isClosed.Load() {
 		return ErrClosed
 	}
@@ -134,7 +139,7 @@ func (c *Client) callGroup(ctx context.Context, groupID uint32, request rpc.Requ
 	}
 	ctx, cancel := c.limitStep(ctx)
 	defer cancel()
-	return convertError(ctx, c.router.CallGroup(ctx, groupID, request), undecided)
+	return convertError(ctx, call(ctx), undecided)
 }
 
 func (c *Client) getShardID(t target) uint32 {

@@ -53,8 +53,6 @@ type Client struct {
 	memory    memoryBudget
 	leases    leaseKeeper
 	isClosed  atomic.Bool
-
-	usesEarlyFetch bool
 }
 
 // Option adjusts a Client.
@@ -77,7 +75,6 @@ func New(config Config, options ...Option) (*Client, error) {
 	if c.wallClock == nil {
 		c.wallClock = time.Now
 	}
-	c.usesEarlyFetch = config.EarlyFetch
 	c.memory.setLimit(DefaultMemoryLimit)
 	for _, option := range options {
 		option(c)

@@ -63,24 +63,21 @@ type Reader struct {
 	info      ObjectInfo
 	locations locations
 	// inlineData is the content of an object that is stored in its metadata entry.
-	inlineData   []byte
-	isInline     bool
-	includeParts bool
-	stream       stream
-	closeOnce    sync.Once
-	// earlyFetch may be nil.
-	earlyFetch *earlyFetch
+	inlineData       []byte
+	isInline         bool
+	includeParts     bool
+	stream           stream
+	closeOnce        sync.Once
+	provisionalFetch *provisionalFetch
 }
 
-// Get opens the key's current version. Without Config.EarlyFetch, it fetches no fragment
-// before the first read. ctx governs the Reader until it is closed.
+// Get opens the key's current version. If the object or the range has at most 256 KiB, it may start to fetch
+// the data before the first read. ctx governs the Reader until it is closed.
 func (c *Client) Get(ctx context.Context, bucket, key string, options GetOptions) (reader *Reader, err error) {
 	err = c.useKey(ctx, "get", bucket, key, func(t target) error {
-		var fetch *earlyFetch
-		if c.usesEarlyFetch && options.Range == nil {
-			fetch = c.startEarlyFetch(ctx, t)
-		}
-		if reader, err = c.openReader(ctx, t, options, fetch); err != nil || reader.isInline {
+		fetch := &provisionalFetch{client: c, ctx: ctx}
+		reader, err = c.openReader(ctx, t, options, fetch)
+		if err != nil || reader.isInline {
 			fetch.stop()
 		}
 		return err
@@ -88,7 +85,9 @@ func (c *Client) Get(ctx context.Context, bucket, key string, options GetOptions
 	return reader, err
 }
 
-func (c *Client) openReader(ctx context.Context, t target, options GetOptions, fetch *earlyFetch) (*Reader, error) {
+func (c *Client) openReader(
+	ctx context.Context, t target, options GetOptions, fetch *provisionalFetch,
+) (*Reader, error) {
 	// A whole read of a multipart object needs the parts for their checksums.
 	request := &protocol.LookupRequest{Length: MaxObjectBytes, IncludeParts: options.IncludeParts || options.Range == nil}
 	if options.Range != nil && options.Range.Suffix == 0 {
@@ -96,8 +95,15 @@ func (c *Client) openReader(ctx context.Context, t target, options GetOptions, f
 			request.Offset, request.Length = uint64(offset), uint64(end-offset)
 		}
 	}
+	var onProvisional func(message []byte)
+	// The offset of a suffix is unknown until the lookup returns the size.
+	if options.Range == nil || options.Range.Suffix == 0 {
+		fetch.offset = int64(request.Offset)
+		fetch.end = int64(request.Offset + request.Length)
+		onProvisional = fetch.start
+	}
 	requestedAt := time.Now()
-	info, response, err := c.lookUpInfo(ctx, t, request)
+	info, response, err := c.lookUpInfo(ctx, t, request, onProvisional)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +113,8 @@ func (c *Client) openReader(ctx context.Context, t target, options GetOptions, f
 	}
 	r := &Reader{client: c, info: info, inlineData: response.InlineData, isInline: int64(len(response.InlineData)) == info.Size, includeParts: options.IncludeParts}
 	r.locations = locations{client: c, target: t, version: info.Version, size: info.Size}
-	r.stream.reader, r.earlyFetch = r, fetch
+	r.stream.reader = r
+	r.provisionalFetch = fetch
 	if options.Range == nil {
 		r.stream.restart(0, info.Size)
 	} else if err := r.SetRange(*options.Range); err != nil {
@@ -241,7 +248,7 @@ func copyPieces(destination []byte, pieces []*buffer.Buffer) {
 func (r *Reader) Close() error {
 	r.closeOnce.Do(func() {
 		r.cancel(ErrClosed)
-		r.earlyFetch.stop()
+		r.provisionalFetch.stop()
 		r.stream.discardBuffers()
 		if !r.isInline {
 			r.client.leases.removeReader(r)

@@ -115,7 +115,7 @@ func (l *locations) lookUpVersion(ctx context.Context, offset, length uint64) (*
 	isSuperseded := l.isSuperseded
 	l.mutex.Unlock()
 	if !isSuperseded {
-		response, err := l.client.lookUpKey(ctx, l.target, &protocol.LookupRequest{Offset: offset, Length: length})
+		response, err := l.client.lookUpKey(ctx, l.target, &protocol.LookupRequest{Offset: offset, Length: length}, nil)
 		isGone := errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalidRange) || errors.Is(err, ErrBucketNotFound)
 		if !isGone && (err != nil || response.Object.GetVersion() == l.version) {
 			return response, err
@@ -167,9 +167,15 @@ func (l *locations) planRead(ctx context.Context, offset, end int64) (plannedRea
 	if err != nil {
 		return plannedRead{}, err
 	}
+	return planStripeRead(stripe, offset, end), nil
+}
+
+// planStripeRead is planRead for the stripe that holds offset.
+func planStripeRead(stripe *protocol.Stripe, offset, end int64) plannedRead {
 	stripeOffset := int64(stripe.Offset)
-	extent := erasure.PlanExtent(stripe, int(offset-stripeOffset), int(min(end-stripeOffset, int64(stripe.Size))), baseTransferBytes)
-	return plannedRead{stripe, extent, offset}, nil
+	endInStripe := min(end-stripeOffset, int64(stripe.Size))
+	extent := erasure.PlanExtent(stripe, int(offset-stripeOffset), int(endInStripe), baseTransferBytes)
+	return plannedRead{stripe, extent, offset}
 }
 
 // executeRead returns the verified bytes of read, in buffers that the caller releases.

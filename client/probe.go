@@ -21,7 +21,7 @@ func (s *StagedObject) probeCondition(ctx context.Context) error {
 	if !s.mayProbe || condition == nil || s.size < minProbedBytes {
 		return nil
 	}
-	response, err := s.client.lookUpKey(ctx, s.target, &protocol.LookupRequest{})
+	response, err := s.client.lookUpKey(ctx, s.target, &protocol.LookupRequest{}, nil)
 	if err != nil && !errors.Is(err, ErrNotFound) || condition.IsMet(response.Object) {
 		return nil
 	}

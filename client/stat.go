@@ -8,7 +8,6 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/readsession"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 // maxLookupWait is how long a leader holds one request of Wait.
@@ -20,20 +19,27 @@ type StatOptions struct {
 	IncludeParts bool
 }
 
-func (c *Client) lookUpKey(ctx context.Context, t target, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
-	request.BucketId, request.Key = t.bucketID, t.key
-	response := &protocol.LookupResponse{}
-	// Thousands of waiters would otherwise each ping the leader several times a second.
-	call := rpc.Request{Method: protocol.Method_LOOKUP, Message: request, Response: response, IsBackground: request.WaitMs > 0}
-	return response, c.callGroup(ctx, c.getShardID(t), call, ErrUnavailable)
+// lookUpKey passes provisional replies to onProvisional, unless that is nil.
+func (c *Client) lookUpKey(
+	ctx context.Context, t target, request *protocol.LookupRequest, onProvisional func(message []byte),
+) (response *protocol.LookupResponse, err error) {
+	request.BucketId = t.bucketID
+	request.Key = t.key
+	err = c.runStep(ctx, ErrUnavailable, func(ctx context.Context) error {
+		response, err = c.router.CallLookup(ctx, c.getShardID(t), request, onProvisional)
+		return err
+	})
+	return response, err
 }
 
 // lookUpInfo is lookUpKey with a decoded description. Unlike a lease renewal, it is a step of a read session.
-func (c *Client) lookUpInfo(ctx context.Context, t target, request *protocol.LookupRequest) (ObjectInfo, *protocol.LookupResponse, error) {
+func (c *Client) lookUpInfo(
+	ctx context.Context, t target, request *protocol.LookupRequest, onProvisional func(message []byte),
+) (ObjectInfo, *protocol.LookupResponse, error) {
 	access := readsession.GetAccess(ctx)
 	request.ReaderId = access.ReaderID
 	request.ReadStep = access.Step
-	response, err := c.lookUpKey(ctx, t, request)
+	response, err := c.lookUpKey(ctx, t, request, onProvisional)
 	if err != nil {
 		return ObjectInfo{}, nil, err
 	}
@@ -52,7 +58,7 @@ func (c *Client) Stat(ctx context.Context, bucket, key string) (ObjectInfo, erro
 // StatWithOptions is Stat with options.
 func (c *Client) StatWithOptions(ctx context.Context, bucket, key string, options StatOptions) (info ObjectInfo, err error) {
 	err = c.useKey(ctx, "stat", bucket, key, func(t target) error {
-		info, _, err = c.lookUpInfo(ctx, t, &protocol.LookupRequest{IncludeParts: options.IncludeParts})
+		info, _, err = c.lookUpInfo(ctx, t, &protocol.LookupRequest{IncludeParts: options.IncludeParts}, nil)
 		return err
 	})
 	return info, err
@@ -73,7 +79,8 @@ func (c *Client) waitForVersion(ctx context.Context, t target, afterVersion uint
 	waitDuration := max(min(maxLookupWait, c.timeout/2), time.Millisecond)
 	for retryIndex := 0; ctx.Err() == nil; {
 		startedAt := time.Now()
-		info, _, err := c.lookUpInfo(ctx, t, &protocol.LookupRequest{WaitMs: uint32(waitDuration.Milliseconds()), AfterVersion: afterVersion})
+		request := &protocol.LookupRequest{WaitMs: uint32(waitDuration.Milliseconds()), AfterVersion: afterVersion}
+		info, _, err := c.lookUpInfo(ctx, t, request, nil)
 		switch {
 		case err == nil && info.Version > afterVersion:
 			return info, nil
@@ -96,7 +103,7 @@ func (c *Client) SetTags(ctx context.Context, bucket, key string, tags map[strin
 		if err != nil {
 			return err
 		}
-		response, err := c.lookUpKey(ctx, t, &protocol.LookupRequest{})
+		response, err := c.lookUpKey(ctx, t, &protocol.LookupRequest{}, nil)
 		if err != nil {
 			return err
 		}

@@ -168,7 +168,8 @@ func (s *stream) fetchNextExtent() ([]*buffer.Buffer, error) {
 	if err := s.startPrefetches(0); err != nil {
 		return nil, err
 	}
-	if pieces := r.earlyFetch.takePieces(read); pieces != nil {
+	pieces := r.provisionalFetch.takePieces(read)
+	if pieces != nil {
 		return pieces, nil
 	}
 	return r.locations.executeRead(r.ctx, read)

@@ -28,10 +28,6 @@ type Client struct {
 	SecretKey         string   `toml:"secret_key"`
 	// CACertificate holds the cluster's CA certificates in PEM. Empty turns TLS off.
 	CACertificate string `toml:"ca_certificate,multiline,omitempty"`
-	// EarlyFetch reads an object of up to 256 KiB while its lookup is being confirmed, so a get takes two round
-	// trips instead of three. It is off because it doubles the lookups. Turn it on where round trips take
-	// milliseconds and the metadata servers have CPU to spare. See journal/small-operations.md.
-	EarlyFetch bool `toml:"early_fetch,omitempty"`
 
 	// Timeout bounds each step of a call whose context has no deadline. Zero selects the default.
 	Timeout time.Duration `toml:"-"`

@@ -84,6 +84,7 @@ type Server struct {
 	// queryMutex orders the admission of queries against the wait for workers.
 	queryMutex      sync.Mutex
 	lookupQueue     lookupQueue
+	forwarding      lookupForwarding
 	readSessions    *readSessions
 	waiterCount     atomic.Int64
 	deleteSlots     *semaphore.Weighted
@@ -168,6 +169,7 @@ func (s *Server) run() error {
 	}
 	s.workers.Go(s.runMaintenance)
 	s.workers.Go(func() { s.readSessions.runReplication(s.ctx, s.options.Router.Pool(), s.options.Node.Name) })
+	s.startLookupForwarding()
 	s.registerHandlers()
 	s.workers.Go(func() { s.announcer.runAnnouncements(s.ctx, s.options.Server) })
 	s.options.Agent.StartHeartbeats(nodeID, s.fillHeartbeat)

@@ -19,6 +19,7 @@ type shardState struct {
 	// leadershipChangeCount is odd while the server leads the shard.
 	leadershipChangeCount atomic.Uint64
 	waiters               waiterSet
+	lookups               shardLookups
 	clock                 shardClock
 	deletes               deleteProgress
 }

@@ -38,6 +38,13 @@ type readBatch struct {
 	confirmedBy []uint64
 }
 
+// newReadBatch returns a batch without callbacks, for the reads of g that have already arrived.
+func newReadBatch(g *group, tick int64) readBatch {
+	// The view is loaded first, because a leader stores its first readIndex before its view.
+	view := g.view.Load()
+	return readBatch{group: g, view: view, index: g.readIndex.Load(), tick: tick}
+}
+
 // completion is the outcome of some reads, to be delivered outside the mutex.
 type completion struct {
 	callback func(error)
@@ -46,8 +53,9 @@ type completion struct {
 
 // readTracker holds the pending reads. It runs on its callers' goroutines, not on the event loop.
 type readTracker struct {
-	host   *Host
-	chunks chan []completion
+	host    *Host
+	chunks  chan []completion
+	latency roundLatency
 
 	mutex        sync.Mutex
 	isStopped    bool

@@ -23,6 +23,8 @@ const (
 	MaxPartCount       = 10_000
 	MaxListEntries     = 1000
 	MaxLookupStripes   = 256
+	// MaxPrefetchBytes bounds the range for which a lookup gets ProvisionalStripes, and so what a stale one wastes.
+	MaxPrefetchBytes = 256 << 10
 	// MaxBatchFragments bounds the fragment IDs in one request.
 	MaxBatchFragments = 8192
 )

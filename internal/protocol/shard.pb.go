@@ -1653,9 +1653,6 @@ type LookupRequest struct {
 	AfterVersion uint64 `protobuf:"varint,6,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
 	// If set, the response holds the parts of a multipart object.
 	IncludeParts bool `protobuf:"varint,7,opt,name=include_parts,json=includeParts,proto3" json:"include_parts,omitempty"`
-	// If set, the server replies without confirming that it still leads. The reply may
-	// be stale and grants no lease, so it only tells a client what to prefetch.
-	IsHint bool `protobuf:"varint,8,opt,name=is_hint,json=isHint,proto3" json:"is_hint,omitempty"`
 	// If set, the leader applies read_step to this reader's session of the key; see package readsession.
 	ReaderId uint64   `protobuf:"fixed64,9,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
 	ReadStep ReadStep `protobuf:"varint,10,opt,name=read_step,json=readStep,proto3,enum=cpstore.ReadStep" json:"read_step,omitempty"`
@@ -1663,8 +1660,10 @@ type LookupRequest struct {
 	LeaderNodeId uint32 `protobuf:"varint,11,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	// If set, the server may send ProvisionalStripes before its reply.
 	AcceptsProvisional bool `protobuf:"varint,12,opt,name=accepts_provisional,json=acceptsProvisional,proto3" json:"accepts_provisional,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For fault tests: the leader reads before it confirms, even if its network is fast or congested.
+	ForcesProvisional bool `protobuf:"varint,13,opt,name=forces_provisional,json=forcesProvisional,proto3" json:"forces_provisional,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -1746,13 +1745,6 @@ func (x *LookupRequest) GetIncludeParts() bool {
 	return false
 }
 
-func (x *LookupRequest) GetIsHint() bool {
-	if x != nil {
-		return x.IsHint
-	}
-	return false
-}
-
 func (x *LookupRequest) GetReaderId() uint64 {
 	if x != nil {
 		return x.ReaderId
@@ -1777,6 +1769,13 @@ func (x *LookupRequest) GetLeaderNodeId() uint32 {
 func (x *LookupRequest) GetAcceptsProvisional() bool {
 	if x != nil {
 		return x.AcceptsProvisional
+	}
+	return false
+}
+
+func (x *LookupRequest) GetForcesProvisional() bool {
+	if x != nil {
+		return x.ForcesProvisional
 	}
 	return false
 }
@@ -1991,7 +1990,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x10removed_disk_ids\x18\x02 \x03(\rR\x0eremovedDiskIds\"M\n" +
 	"\x12AcknowledgeDeletes\x12\x19\n" +
 	"\bdisk_ids\x18\x01 \x03(\rR\adiskIds\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\x8e\x03\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xaa\x03\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -1999,13 +1998,13 @@ const file_shard_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12#\n" +
 	"\rafter_version\x18\x06 \x01(\x04R\fafterVersion\x12#\n" +
-	"\rinclude_parts\x18\a \x01(\bR\fincludeParts\x12\x17\n" +
-	"\ais_hint\x18\b \x01(\bR\x06isHint\x12\x1b\n" +
+	"\rinclude_parts\x18\a \x01(\bR\fincludeParts\x12\x1b\n" +
 	"\treader_id\x18\t \x01(\x06R\breaderId\x12.\n" +
 	"\tread_step\x18\n" +
 	" \x01(\x0e2\x11.cpstore.ReadStepR\breadStep\x12$\n" +
 	"\x0eleader_node_id\x18\v \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13accepts_provisional\x18\f \x01(\bR\x12acceptsProvisional\"\xfb\x01\n" +
+	"\x13accepts_provisional\x18\f \x01(\bR\x12acceptsProvisional\x12-\n" +
+	"\x12forces_provisional\x18\r \x01(\bR\x11forcesProvisionalJ\x04\b\b\x10\t\"\xfb\x01\n" +
 	"\x0eLookupResponse\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12\x1f\n" +

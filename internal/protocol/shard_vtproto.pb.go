@@ -673,11 +673,11 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.WaitMs = m.WaitMs
 	r.AfterVersion = m.AfterVersion
 	r.IncludeParts = m.IncludeParts
-	r.IsHint = m.IsHint
 	r.ReaderId = m.ReaderId
 	r.ReadStep = m.ReadStep
 	r.LeaderNodeId = m.LeaderNodeId
 	r.AcceptsProvisional = m.AcceptsProvisional
+	r.ForcesProvisional = m.ForcesProvisional
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1782,9 +1782,6 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 	if this.IncludeParts != that.IncludeParts {
 		return false
 	}
-	if this.IsHint != that.IsHint {
-		return false
-	}
 	if this.ReaderId != that.ReaderId {
 		return false
 	}
@@ -1795,6 +1792,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 		return false
 	}
 	if this.AcceptsProvisional != that.AcceptsProvisional {
+		return false
+	}
+	if this.ForcesProvisional != that.ForcesProvisional {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3472,6 +3472,16 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForcesProvisional {
+		i--
+		if m.ForcesProvisional {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.AcceptsProvisional {
 		i--
 		if m.AcceptsProvisional {
@@ -3497,16 +3507,6 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReaderId))
 		i--
 		dAtA[i] = 0x49
-	}
-	if m.IsHint {
-		i--
-		if m.IsHint {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
 	}
 	if m.IncludeParts {
 		i--
@@ -4330,9 +4330,6 @@ func (m *LookupRequest) SizeVT() (n int) {
 	if m.IncludeParts {
 		n += 2
 	}
-	if m.IsHint {
-		n += 2
-	}
 	if m.ReaderId != 0 {
 		n += 9
 	}
@@ -4343,6 +4340,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderNodeId))
 	}
 	if m.AcceptsProvisional {
+		n += 2
+	}
+	if m.ForcesProvisional {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -8279,26 +8279,6 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludeParts = bool(v != 0)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsHint", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsHint = bool(v != 0)
 		case 9:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReaderId", wireType)
@@ -8367,6 +8347,26 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsProvisional = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForcesProvisional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForcesProvisional = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,6 +20,7 @@ func (r *Router) CallLookup(
 		return nil, err
 	}
 	lookup.AcceptsProvisional = onProvisional != nil
+	lookup.ForcesProvisional = ctx.Value(randomPathKey{}) != nil && rand.IntN(2) == 0
 	response := &protocol.LookupResponse{}
 	request := rpc.Request{
 		Method: protocol.Method_LOOKUP, Message: lookup, Response: response, OnProvisional: onProvisional,
@@ -33,6 +34,10 @@ func (r *Router) CallLookup(
 	if !isAnswered {
 		lookup.LeaderNodeId = 0
 		err = r.CallGroup(ctx, shardID, request)
+	}
+	// Under overload, clients that dropped their routes would all converge on the leader.
+	if ctx.Err() != nil || protocol.GetCode(err) == protocol.Code_OVERLOADED {
+		return response, err
 	}
 	route := response.Route
 	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal {
@@ -106,16 +111,16 @@ func (r *Router) CallWhileResponsive(ctx context.Context, address string, reques
 	return err
 }
 
-type randomRouteKey struct{}
+type randomPathKey struct{}
 
-// WithRandomRoute makes the lookups of a context go through any metadata server. Fault tests use it,
-// because their request rates are too low for a leader to publish a route.
-func WithRandomRoute(ctx context.Context) context.Context {
-	return context.WithValue(ctx, randomRouteKey{}, true)
+// WithRandomLookupPaths sends the lookups of a context through any metadata server, and makes half of them
+// provisional. Fault tests use it, because their request rates and network delays would select neither path.
+func WithRandomLookupPaths(ctx context.Context) context.Context {
+	return context.WithValue(ctx, randomPathKey{}, true)
 }
 
 func (r *Router) getLookupRoute(ctx context.Context, cache *leaderCache) *protocol.LookupRoute {
-	if ctx.Value(randomRouteKey{}) == nil {
+	if ctx.Value(randomPathKey{}) == nil {
 		return cache.lookupRoute.Load()
 	}
 	route := &protocol.LookupRoute{}

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/routing"
 )
 
 // store is one way to reach the cluster. Its errors match those of package client.
@@ -73,6 +74,7 @@ func (s nativeStore) remove(ctx context.Context, k *key, options client.DeleteOp
 func (s nativeStore) open(
 	ctx context.Context, k *key, byteRange *client.Range,
 ) (client.ObjectInfo, io.ReadCloser, error) {
+	ctx = routing.WithRandomLookupPaths(ctx)
 	reader, err := s.Get(ctx, k.getBucketName(), k.name, client.GetOptions{Range: byteRange})
 	if err != nil {
 		return client.ObjectInfo{}, nil, err
@@ -81,7 +83,7 @@ func (s nativeStore) open(
 }
 
 func (s nativeStore) stat(ctx context.Context, k *key) (client.ObjectInfo, error) {
-	return s.Stat(ctx, k.getBucketName(), k.name)
+	return s.Stat(routing.WithRandomLookupPaths(ctx), k.getBucketName(), k.name)
 }
 
 func (s nativeStore) list(ctx context.Context, bucket string, options client.ListOptions) (client.Page, error) {

@@ -1,0 +1,219 @@
+package metadata
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// maxForwardedReplyBytes bounds the results in a reply to FORWARD_LOOKUPS. The clients of the others ask the leader.
+const maxForwardedReplyBytes = 1 << 20
+
+var errForwardedReplyTooLarge = protocol.Errorf(protocol.Code_UNAVAILABLE,
+	"the results of the forwarded lookups exceed %d bytes", maxForwardedReplyBytes)
+
+// lookupCall is a LOOKUP or FORWARD_LOOKUPS call at a shard's leader. It runs in one of three orders; see docs/reads.md.
+//
+//	confirmed:    confirmation round, read the rows, reply
+//	attested:     read the rows, reply; the forwarding follower completes the quorum
+//	provisional:  read the rows, provisional reply, confirmation round, reply
+type lookupCall struct {
+	server      *Server
+	call        *rpc.Call
+	shard       *shardState
+	startTime   time.Time
+	isForwarded bool
+	lookups     []lookup
+	// firstLookup saves an allocation in a call with one lookup.
+	firstLookup [1]lookup
+	unreadCount atomic.Int32
+	// provisionalRead spans the reads and their later confirmation. It is set only if isProvisional.
+	provisionalRead shardRead
+	isProvisional   bool
+}
+
+func (s *Server) newLookupCall(call *rpc.Call, state *shardState) *lookupCall {
+	c := &lookupCall{server: s, call: call, shard: state, startTime: time.Now()}
+	c.lookups = c.firstLookup[:0]
+	return c
+}
+
+// addLookup adds a lookup, which fails with refusal unless that is nil.
+func (c *lookupCall) addLookup(request *protocol.LookupRequest, refusal error) {
+	c.lookups = append(c.lookups, lookup{lookupCall: c, request: request, err: refusal})
+}
+
+func (s *Server) handleForwardedLookups(call *rpc.Call, request *protocol.ForwardLookupsRequest) {
+	err := s.validateForwardedLookups(request)
+	if err != nil {
+		call.Fail(err)
+		return
+	}
+	state := s.shards[request.ShardId]
+	c := s.newLookupCall(call, state)
+	c.isForwarded = true
+	view := s.options.Router.View()
+	for _, forwarded := range request.Lookups {
+		state.lookups.forwardedCount.Add(uint64(forwarded.CallCount))
+		// The sender has checked the grant too, but its map may be older.
+		refusal := s.authorizeBucket(view, forwarded.KeyId, forwarded.Request.BucketId, clustermap.Read)
+		c.addLookup(forwarded.Request, refusal)
+	}
+	s.forwarding.receivedBatchCount.Add(1)
+	attestation := multiraft.Attestation{ReplicaID: request.ReplicaId, Term: request.Term}
+	isStarted := s.host.TryAttestedRead(state.id, attestation, c.readRows)
+	if !isStarted {
+		c.start()
+	}
+}
+
+func (s *Server) validateForwardedLookups(request *protocol.ForwardLookupsRequest) error {
+	if len(request.Lookups) == 0 || len(request.Lookups) > maxBatchLookupCount {
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"the request has %d lookups, expected 1 to %d", len(request.Lookups), maxBatchLookupCount)
+	}
+	for index, forwarded := range request.Lookups {
+		r := forwarded.Request
+		if r == nil || r.WaitMs != 0 || s.computeShardID(r.BucketId, r.Key) != request.ShardId {
+			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+				"lookup %d must have a key of shard %d and no wait_ms", index, request.ShardId)
+		}
+	}
+	return nil
+}
+
+// start selects the provisional order if a client can use the time of the round, and otherwise the confirmed one.
+func (c *lookupCall) start() {
+	if c.allowsProvisionalRead() {
+		c.isProvisional = true
+		c.provisionalRead = c.shard.beginRead()
+		isStarted := c.server.host.TryProvisionalRead(c.shard.id, c.readRows)
+		if isStarted {
+			return
+		}
+		c.isProvisional = false
+	}
+	c.confirmLeadership()
+}
+
+func (c *lookupCall) allowsProvisionalRead() bool {
+	isWorthwhile := c.server.host.HasSlowRounds() && !c.server.host.IsCongested()
+	isSelected := false
+	for index := range c.lookups {
+		request := c.lookups[index].request
+		// A read session that is reopened during the round would refuse to continue with the earlier row.
+		isContinuation := request.ReadStep > protocol.ReadStep_READ_STEP_OPEN
+		if request.WaitMs != 0 || isContinuation {
+			return false
+		}
+		isSelected = isSelected || (request.AcceptsProvisional && isWorthwhile) || request.ForcesProvisional
+	}
+	return isSelected
+}
+
+func (c *lookupCall) confirmLeadership() { c.server.host.ConfirmRead(c.shard.id, c.readRows) }
+
+// readRows continues in finishReads, unless the Raft host reports err.
+func (c *lookupCall) readRows(err error) {
+	if err != nil {
+		c.call.Fail(err)
+		return
+	}
+	c.unreadCount.Store(int32(len(c.lookups)))
+	for index := range c.lookups {
+		c.lookups[index].readRow()
+	}
+}
+
+func (c *lookupCall) finishReads() {
+	if !c.isProvisional {
+		c.sendResults()
+		return
+	}
+	c.sendProvisionalStripes()
+	c.server.host.ConfirmRead(c.shard.id, c.finishProvisionalRead)
+}
+
+func (c *lookupCall) finishProvisionalRead(err error) {
+	if err == nil {
+		// A confirmation in a later term says nothing about the rows.
+		err = c.provisionalRead.checkResult(nil)
+	}
+	if err != nil {
+		c.call.Fail(err)
+		return
+	}
+	c.sendResults()
+}
+
+// sendProvisionalStripes sends nothing if no lookup has a stripe to prefetch.
+func (c *lookupCall) sendProvisionalStripes() {
+	stripes := make([]*protocol.Stripe, len(c.lookups))
+	hasStripe := false
+	for index := range c.lookups {
+		l := &c.lookups[index]
+		isSmall := l.err == nil && min(l.request.Length, l.response.Object.Size) <= protocol.MaxPrefetchBytes
+		if l.request.AcceptsProvisional && isSmall && len(l.response.Stripes) == 1 {
+			stripes[index] = l.response.Stripes[0]
+			hasStripe = true
+		}
+	}
+	if hasStripe {
+		c.server.sendProvisionalReply(c.call, stripes)
+	}
+}
+
+func (s *Server) sendProvisionalReply(call *rpc.Call, stripes []*protocol.Stripe) {
+	s.forwarding.provisionalReplies.Inc()
+	call.SendProvisional(&protocol.ProvisionalStripes{Stripes: stripes})
+}
+
+// sendResults answers the call with rows that are known to be current.
+func (c *lookupCall) sendResults() {
+	if !c.isForwarded {
+		response, refusal := c.lookups[0].buildResult()
+		if refusal != nil {
+			c.call.Fail(refusal)
+		} else {
+			c.call.Reply(response)
+		}
+		return
+	}
+	results := make([]*protocol.LookupResult, len(c.lookups))
+	totalBytes := 0
+	for index := range c.lookups {
+		response, refusal := c.lookups[index].buildResult()
+		results[index] = &protocol.LookupResult{Response: response, Error: refusal}
+		resultBytes := results[index].SizeVT()
+		if totalBytes+resultBytes > maxForwardedReplyBytes {
+			results[index] = &protocol.LookupResult{Error: errForwardedReplyTooLarge}
+		} else {
+			totalBytes += resultBytes
+		}
+	}
+	c.call.Reply(&protocol.ForwardLookupsResponse{Results: results})
+}
+
+// buildResult applies the lookup to its read session and adds the shard's route. Exactly one result is nil.
+func (l *lookup) buildResult() (*protocol.LookupResponse, *protocol.Error) {
+	err := l.err
+	if l.request.WaitMs == 0 && l.request.ReaderId != 0 && err == nil {
+		err = l.server.readSessions.checkLookup(l.request, l.response.Object)
+	}
+	// The server that received a lookup from its client counts it.
+	if l.request.WaitMs == 0 && !l.isForwarded {
+		l.server.metrics.lookupLatency.observe(time.Since(l.startTime))
+	}
+	route := l.shard.lookups.route.Load()
+	if err != nil {
+		refusal := rpc.ConvertError(err)
+		refusal.Route = route
+		return nil, refusal
+	}
+	l.response.Route = route
+	return l.response, nil
+}

@@ -1,0 +1,170 @@
+package metadata
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/async"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	// routeUpdateInterval is the mean time between two samples of a server's request rates.
+	routeUpdateInterval = 250 * time.Millisecond
+	// ratePollTimeout exceeds the queueing delay of a saturated leader, which needs the rates most.
+	ratePollTimeout = time.Second
+)
+
+// shardLookups describes the lookups, waits excluded, that a server has received as a shard's leader.
+type shardLookups struct {
+	// directCount came from clients, and forwardedCount through other servers. Both are cumulative.
+	directCount    atomic.Uint64
+	forwardedCount atomic.Uint64
+	// route is immutable. It is nil while clients should send all lookups to the leader.
+	route atomic.Pointer[protocol.LookupRoute]
+}
+
+// requestRates is an immutable sample of a server's requests per second.
+type requestRates struct {
+	// commits, and the batches that it received as a leader.
+	commits float64
+	batches float64
+	// directLookups are those that clients sent for the shards that it leads.
+	directLookups float64
+	// lookupsByShardID has the direct and forwarded lookups of those shards.
+	lookupsByShardID map[uint32]float64
+	// forwardedByLeaderID has the lookups that it forwarded.
+	forwardedByLeaderID map[uint32]float64
+}
+
+func sumRates(rates map[uint32]float64) (sum float64) {
+	for _, rate := range rates {
+		sum += rate
+	}
+	return sum
+}
+
+// rateSampler holds the cumulative counts at the time of the previous sample.
+type rateSampler struct {
+	server      *Server
+	sampleTime  time.Time
+	commitCount uint64
+	// These are indexed by shard ID.
+	directCounts    []uint64
+	forwardedCounts []uint64
+}
+
+func (r *rateSampler) sampleRates() *requestRates {
+	s := r.server
+	seconds := time.Since(r.sampleTime).Seconds()
+	r.sampleTime = time.Now()
+	advanceCount := func(previous *uint64, current uint64) (rate float64) {
+		rate = float64(current-*previous) / seconds
+		*previous = current
+		return rate
+	}
+	_, commitCount := s.metrics.commitLatency.listCounts()
+	rates := &requestRates{
+		commits:             advanceCount(&r.commitCount, commitCount),
+		batches:             float64(s.forwarding.receivedBatchCount.Swap(0)) / seconds,
+		lookupsByShardID:    map[uint32]float64{},
+		forwardedByLeaderID: map[uint32]float64{},
+	}
+	for _, state := range s.shards {
+		directRate := advanceCount(&r.directCounts[state.id], state.lookups.directCount.Load())
+		forwardedRate := advanceCount(&r.forwardedCounts[state.id], state.lookups.forwardedCount.Load())
+		rates.directLookups += directRate
+		if state.isLeader() && directRate+forwardedRate > 0 {
+			rates.lookupsByShardID[state.id] = directRate + forwardedRate
+		}
+	}
+	for _, value := range s.forwarding.forwarders.Range {
+		forwarder := value.(*lookupForwarder)
+		rates.forwardedByLeaderID[forwarder.leaderNodeID] += float64(forwarder.callCount.Swap(0)) / seconds
+	}
+	return rates
+}
+
+func (s *Server) handleGetRequestRate(call *rpc.Call, request *protocol.GetRequestRateRequest) {
+	rates := s.forwarding.rates.Load()
+	forwardedRate := sumRates(rates.forwardedByLeaderID) - rates.forwardedByLeaderID[request.LeaderNodeId]
+	rate := rates.commits + rates.batches + rates.directLookups + forwardedRate
+	call.Reply(&protocol.GetRequestRateResponse{RequestsPerSecond: uint32(rate)})
+}
+
+// runRouteUpdates samples the server's request rates, and keeps the routes of its shards matched to them.
+func (s *Server) runRouteUpdates() {
+	sampler := rateSampler{
+		server: s, sampleTime: time.Now(),
+		directCounts: make([]uint64, len(s.shards)), forwardedCounts: make([]uint64, len(s.shards)),
+	}
+	// The jitter keeps two leaders from choosing the same idle server at the same time, again and again.
+	for async.Sleep(s.ctx, async.AddJitter(routeUpdateInterval, 75, 125)) == nil {
+		rates := sampler.sampleRates()
+		s.forwarding.rates.Store(rates)
+		routes := s.computeRoutes(rates)
+		for _, state := range s.shards {
+			state.lookups.route.Store(routes[state.id])
+		}
+	}
+}
+
+// computeRoutes returns the routes by shard ID. It sends no message unless the server has a busy shard.
+func (s *Server) computeRoutes(rates *requestRates) map[uint32]*protocol.LookupRoute {
+	view := s.options.Router.View()
+	plan := routePlan{
+		leaderNodeID: view.NodeByName(s.options.Node.Name).GetId(),
+		leaderRate:   rates.commits + sumRates(rates.lookupsByShardID) + sumRates(rates.forwardedByLeaderID),
+	}
+	for shardID, rate := range rates.lookupsByShardID {
+		if rate < minRoutedShardRate {
+			continue
+		}
+		busy := busyShard{id: shardID, lookupRate: rate, previousRoute: s.shards[shardID].lookups.route.Load()}
+		for _, replica := range view.Group(shardID).GetReplicas() {
+			busy.replicaNodeIDs = append(busy.replicaNodeIDs, replica.NodeID())
+		}
+		plan.shards = append(plan.shards, busy)
+	}
+	// A server of revision 0 forwards nothing.
+	if len(plan.shards) == 0 || plan.leaderRate <= minRoutingLeaderRate || view.Settings().Revision < protocol.Revision1 {
+		return nil
+	}
+	plan.peerRates = s.pollRequestRates(plan.leaderNodeID)
+	return plan.computeRoutes()
+}
+
+// pollRequestRates returns, by node ID, the rates of the metadata servers that answer. It omits those on this
+// server's host, which share its network interface and processors.
+func (s *Server) pollRequestRates(nodeID uint32) map[uint32]float64 {
+	ctx, cancel := context.WithTimeout(s.ctx, ratePollTimeout)
+	defer cancel()
+	localHost, _, _ := net.SplitHostPort(s.options.Node.Address)
+	message := &protocol.GetRequestRateRequest{LeaderNodeId: nodeID}
+	rates := map[uint32]float64{}
+	var mutex sync.Mutex
+	var polls sync.WaitGroup
+	for _, node := range s.options.Router.View().Nodes() {
+		host, _, _ := net.SplitHostPort(node.Address)
+		if node.Role != protocol.Role_ROLE_METADATA || node.State != protocol.State_STATE_ACTIVE || host == localHost {
+			continue
+		}
+		polls.Go(func() {
+			response := &protocol.GetRequestRateResponse{}
+			request := rpc.Request{Method: protocol.Method_GET_REQUEST_RATE, Message: message, Response: response}
+			err := s.options.Router.CallWhileResponsive(ctx, node.Address, request)
+			if err != nil {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			rates[node.Id] = float64(response.RequestsPerSecond)
+		})
+	}
+	polls.Wait()
+	return rates
+}
