@@ -164,7 +164,7 @@ func (w *Workload) sendWrite(ctx context.Context, target store, request write) h
 	default:
 		operation.Version, err = target.put(ctx, request.key, source, options)
 	}
-	w.checkAttemptExpiry(time.UnixMilli(operation.CallUnixMs), err)
+	w.checkAttemptExpiry(request.key, operation, err)
 	return w.recordWrite(request.key, request.getVariant(), operation, err)
 }
 
@@ -267,7 +267,7 @@ func (w *Workload) runHeldPut(random *rand.Rand, request write, hold time.Durati
 	ctx, cancel := context.WithTimeout(caller.ctx, longTimeout)
 	defer cancel()
 	operation := w.startCall(request.Operation, caller.native)
-	stageTime := time.Now()
+	staging := operation
 	staged, err := caller.native.Stage(ctx, request.key.getBucketName(), request.key.name, request.newSource(),
 		request.getPutOptions())
 	if err != nil || hold < 0 || !w.sleep(hold) {
@@ -284,7 +284,7 @@ func (w *Workload) runHeldPut(random *rand.Rand, request write, hold time.Durati
 		info, err := staged.Commit(ctx, client.CommitOptions{})
 		cancel()
 		operation.Version = info.Version
-		w.checkAttemptExpiry(stageTime, err)
+		w.checkAttemptExpiry(request.key, staging, err)
 		if w.recordWrite(request.key, variant, operation, err) == history.Committed {
 			ctx, cancel = context.WithTimeout(caller.ctx, longTimeout)
 			_, _ = w.readObject(ctx, caller.native, request.key, nil) // The result is in the history.
