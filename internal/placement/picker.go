@@ -72,12 +72,7 @@ func newPicker(view *clustermap.View, includeDown bool) *Picker {
 // keptDiskIDs, or UNAVAILABLE. isExcluded may be nil. Where possible a rack
 // receives no more than its share of the fragments, rounded up.
 func (p *Picker) Pick(count int, keptDiskIDs []uint32, isExcluded func(diskID uint32) bool) ([]uint32, error) {
-	usedNodes := make([]*protocol.Node, 0, protocol.MaxStripeFragments)
-	for _, diskID := range keptDiskIDs {
-		if node := p.view.NodeByDisk(diskID); node != nil {
-			usedNodes = append(usedNodes, node)
-		}
-	}
+	usedNodes := p.appendNodes(make([]*protocol.Node, 0, protocol.MaxStripeFragments), keptDiskIDs)
 	diskIDs := make([]uint32, 0, count)
 	for range count {
 		chosen := p.pickCandidate(usedNodes, count+len(keptDiskIDs), isExcluded)
@@ -89,6 +84,31 @@ func (p *Picker) Pick(count int, keptDiskIDs []uint32, isExcluded func(diskID ui
 		diskIDs = append(diskIDs, chosen.diskID)
 	}
 	return diskIDs, nil
+}
+
+// PickSubstitute returns a disk that can replace diskID in a stripe with otherDiskIDs, in a rack that holds no more
+// of those than the rack of diskID. It returns diskID, which must be in the map, if there is none.
+func (p *Picker) PickSubstitute(diskID uint32, otherDiskIDs []uint32, isExcluded func(diskID uint32) bool) uint32 {
+	otherNodes := p.appendNodes(nil, otherDiskIDs)
+	maxRackCount, _ := countNeighbors(otherNodes, p.view.NodeByDisk(diskID))
+	chosen := p.pickCandidate(otherNodes, len(otherDiskIDs)+1, func(candidateID uint32) bool {
+		rackCount, _ := countNeighbors(otherNodes, p.view.NodeByDisk(candidateID))
+		return rackCount > maxRackCount || isExcluded(candidateID)
+	})
+	if chosen == nil {
+		return diskID
+	}
+	return chosen.diskID
+}
+
+// appendNodes appends the server of each disk that is in the map.
+func (p *Picker) appendNodes(nodes []*protocol.Node, diskIDs []uint32) []*protocol.Node {
+	for _, diskID := range diskIDs {
+		if node := p.view.NodeByDisk(diskID); node != nil {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 func (p *Picker) pickCandidate(usedNodes []*protocol.Node, fragmentCount int, isExcluded func(diskID uint32) bool) *candidate {

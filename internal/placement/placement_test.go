@@ -136,3 +136,33 @@ func BenchmarkPick(b *testing.B) {
 		}
 	}
 }
+
+func TestSubstituteKeepsTheSpreadOverRacks(t *testing.T) {
+	// Disks 1 and 4 share a rack.
+	picker := NewPicker(clustermap.New(newMap(6, 1, 3)))
+	require.EqualValues(t, 4, picker.PickSubstitute(1, []uint32{2, 3}, func(diskID uint32) bool { return diskID == 1 }))
+	require.EqualValues(t, 1, picker.PickSubstitute(1, []uint32{2, 3}, func(diskID uint32) bool { return diskID%3 == 1 }))
+}
+
+func TestCachesAreDistinctFromEachOtherAndFromHolders(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		clusterMap := newMap(rapid.IntRange(5, 40).Draw(t, "nodeCount"), 1, 1)
+		for _, node := range clusterMap.Nodes {
+			node.Role = protocol.Role_ROLE_STORAGE
+		}
+		view := clustermap.New(clusterMap)
+		diskIDs, err := NewPicker(view).Pick(5, nil, nil)
+		require.NoError(t, err)
+		stripe := &protocol.Stripe{DiskIds: diskIDs, Checksums: []uint64{rapid.Uint64().Draw(t, "checksum")}}
+		ring := NewCacheRing(view)
+		nodeIDs := slices.Clone(diskIDs)
+		for fragmentIndex := range diskIDs {
+			for cacheIndex := range ring.CountCaches(stripe) {
+				nodeID := ring.GetCache(stripe, fragmentIndex, cacheIndex).Id
+				require.NotContains(t, nodeIDs, nodeID)
+				nodeIDs = append(nodeIDs, nodeID)
+			}
+		}
+		require.Len(t, nodeIDs, len(clusterMap.Nodes)/5*5)
+	})
+}

@@ -94,11 +94,16 @@ func (x *WriteFragmentRequest) GetChecksumTable() []byte {
 
 // ReadFragmentRequest reads whole blocks, which the reply carries as its payload.
 type ReadFragmentRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DiskId        uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	FragmentId    []byte                 `protobuf:"bytes,2,opt,name=fragment_id,json=fragmentId,proto3" json:"fragment_id,omitempty"`
-	FirstBlock    uint32                 `protobuf:"varint,3,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
-	BlockCount    uint32                 `protobuf:"varint,4,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	DiskId     uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	FragmentId []byte                 `protobuf:"bytes,2,opt,name=fragment_id,json=fragmentId,proto3" json:"fragment_id,omitempty"`
+	FirstBlock uint32                 `protobuf:"varint,3,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
+	BlockCount uint32                 `protobuf:"varint,4,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	// The number of servers over which the client spreads this read, so the number of reads that the request stands for.
+	// If it is 1, the reply may be a redirect. 0 counts as one read and forbids a redirect.
+	CopyCount uint32 `protobuf:"varint,5,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
+	// disk_id belongs to another server. The receiver answers from its cache, which it fills from that server.
+	UseCache      bool `protobuf:"varint,6,opt,name=use_cache,json=useCache,proto3" json:"use_cache,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,10 +166,28 @@ func (x *ReadFragmentRequest) GetBlockCount() uint32 {
 	return 0
 }
 
+func (x *ReadFragmentRequest) GetCopyCount() uint32 {
+	if x != nil {
+		return x.CopyCount
+	}
+	return 0
+}
+
+func (x *ReadFragmentRequest) GetUseCache() bool {
+	if x != nil {
+		return x.UseCache
+	}
+	return false
+}
+
 type ReadFragmentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The table of the whole fragment, so that the reader can verify it against the stripe.
 	ChecksumTable []byte `protobuf:"bytes,1,opt,name=checksum_table,json=checksumTable,proto3" json:"checksum_table,omitempty"`
+	// The number of servers, the disk's included, that the current read rate of these blocks needs. 0 means 1.
+	CopyCount uint32 `protobuf:"varint,2,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
+	// The reply has no table and no payload: the client should repeat the read at a cache.
+	IsRedirect    bool `protobuf:"varint,3,opt,name=is_redirect,json=isRedirect,proto3" json:"is_redirect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +227,20 @@ func (x *ReadFragmentResponse) GetChecksumTable() []byte {
 		return x.ChecksumTable
 	}
 	return nil
+}
+
+func (x *ReadFragmentResponse) GetCopyCount() uint32 {
+	if x != nil {
+		return x.CopyCount
+	}
+	return 0
+}
+
+func (x *ReadFragmentResponse) GetIsRedirect() bool {
+	if x != nil {
+		return x.IsRedirect
+	}
+	return false
 }
 
 // DeleteFragmentsRequest is acknowledged once the deletes are durable. Absent fragments are ignored.
@@ -686,7 +723,7 @@ const file_storage_proto_rawDesc = "" +
 	"\vfragment_id\x18\x02 \x01(\fR\n" +
 	"fragmentId\x12#\n" +
 	"\rchecksum_seed\x18\x03 \x01(\x06R\fchecksumSeed\x12%\n" +
-	"\x0echecksum_table\x18\x04 \x01(\fR\rchecksumTable\"\x91\x01\n" +
+	"\x0echecksum_table\x18\x04 \x01(\fR\rchecksumTable\"\xcd\x01\n" +
 	"\x13ReadFragmentRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1f\n" +
 	"\vfragment_id\x18\x02 \x01(\fR\n" +
@@ -694,9 +731,16 @@ const file_storage_proto_rawDesc = "" +
 	"\vfirst_block\x18\x03 \x01(\rR\n" +
 	"firstBlock\x12\x1f\n" +
 	"\vblock_count\x18\x04 \x01(\rR\n" +
-	"blockCount\"=\n" +
+	"blockCount\x12\x1d\n" +
+	"\n" +
+	"copy_count\x18\x05 \x01(\rR\tcopyCount\x12\x1b\n" +
+	"\tuse_cache\x18\x06 \x01(\bR\buseCache\"}\n" +
 	"\x14ReadFragmentResponse\x12%\n" +
-	"\x0echecksum_table\x18\x01 \x01(\fR\rchecksumTable\"T\n" +
+	"\x0echecksum_table\x18\x01 \x01(\fR\rchecksumTable\x12\x1d\n" +
+	"\n" +
+	"copy_count\x18\x02 \x01(\rR\tcopyCount\x12\x1f\n" +
+	"\vis_redirect\x18\x03 \x01(\bR\n" +
+	"isRedirect\"T\n" +
 	"\x16DeleteFragmentsRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12!\n" +
 	"\ffragment_ids\x18\x02 \x01(\fR\vfragmentIds\"t\n" +

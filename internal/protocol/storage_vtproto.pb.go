@@ -56,6 +56,8 @@ func (m *ReadFragmentRequest) CloneVT() *ReadFragmentRequest {
 	r.DiskId = m.DiskId
 	r.FirstBlock = m.FirstBlock
 	r.BlockCount = m.BlockCount
+	r.CopyCount = m.CopyCount
+	r.UseCache = m.UseCache
 	if rhs := m.FragmentId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -77,6 +79,8 @@ func (m *ReadFragmentResponse) CloneVT() *ReadFragmentResponse {
 		return (*ReadFragmentResponse)(nil)
 	}
 	r := new(ReadFragmentResponse)
+	r.CopyCount = m.CopyCount
+	r.IsRedirect = m.IsRedirect
 	if rhs := m.ChecksumTable; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -336,6 +340,12 @@ func (this *ReadFragmentRequest) EqualVT(that *ReadFragmentRequest) bool {
 	if this.BlockCount != that.BlockCount {
 		return false
 	}
+	if this.CopyCount != that.CopyCount {
+		return false
+	}
+	if this.UseCache != that.UseCache {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -353,6 +363,12 @@ func (this *ReadFragmentResponse) EqualVT(that *ReadFragmentResponse) bool {
 		return false
 	}
 	if string(this.ChecksumTable) != string(that.ChecksumTable) {
+		return false
+	}
+	if this.CopyCount != that.CopyCount {
+		return false
+	}
+	if this.IsRedirect != that.IsRedirect {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -668,6 +684,21 @@ func (m *ReadFragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UseCache {
+		i--
+		if m.UseCache {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.CopyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyCount))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.BlockCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockCount))
 		i--
@@ -722,6 +753,21 @@ func (m *ReadFragmentResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRedirect {
+		i--
+		if m.IsRedirect {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.CopyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyCount))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.ChecksumTable) > 0 {
 		i -= len(m.ChecksumTable)
@@ -1209,6 +1255,12 @@ func (m *ReadFragmentRequest) SizeVT() (n int) {
 	if m.BlockCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockCount))
 	}
+	if m.CopyCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopyCount))
+	}
+	if m.UseCache {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1222,6 +1274,12 @@ func (m *ReadFragmentResponse) SizeVT() (n int) {
 	l = len(m.ChecksumTable)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CopyCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopyCount))
+	}
+	if m.IsRedirect {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1655,6 +1713,45 @@ func (m *ReadFragmentRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyCount", wireType)
+			}
+			m.CopyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UseCache", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UseCache = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1740,6 +1837,45 @@ func (m *ReadFragmentResponse) UnmarshalVT(dAtA []byte) error {
 				m.ChecksumTable = []byte{}
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyCount", wireType)
+			}
+			m.CopyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRedirect", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRedirect = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

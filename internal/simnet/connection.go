@@ -165,6 +165,7 @@ func (c *connection) Write(data []byte) (writeCount int, err error) {
 		arrivalTime := n.scheduleArrivalLocked(p, byteCount)
 		p.segments = append(p.segments, segment{slices.Clone(data[writeCount:][:byteCount]), arrivalTime})
 		p.byteCount += byteCount
+		c.host.sentBytes += byteCount
 		writeCount += byteCount
 		p.changed.broadcast()
 	}

@@ -163,8 +163,16 @@ func (n *Network) getDelayLocked(l link) time.Duration {
 
 // Host is one run of a named host. It implements rpc.Network.
 type Host struct {
-	network *Network
-	name    string
+	network   *Network
+	name      string
+	sentBytes int
+}
+
+// GetSentBytes returns what this run of the host has written to its connections.
+func (h *Host) GetSentBytes() int {
+	h.network.mutex.Lock()
+	defer h.network.mutex.Unlock()
+	return h.sentBytes
 }
 
 func (h *Host) isCrashedLocked() bool { return h.network.hosts[h.name] != h }

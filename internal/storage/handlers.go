@@ -25,20 +25,23 @@ func (s *Server) registerHandlers() {
 }
 
 // authorizeFragment checks the caller's grant on the bucket of a fragment's attempt.
-func (s *Server) authorizeFragment(call *rpc.Call, diskID uint32, encodedID []byte, permission clustermap.Permission) (*disk, protocol.FragmentID, error) {
+func (s *Server) authorizeFragment(
+	call *rpc.Call, encodedID []byte, permission clustermap.Permission,
+) (protocol.FragmentID, error) {
 	id, err := protocol.ParseFragmentID(encodedID)
-	if err == nil {
-		err = s.options.Router.Authorize(call.KeyID(), id.AttemptID().BucketID(), permission)
-	}
 	if err != nil {
-		return nil, id, err
+		return id, err
 	}
-	d, err := s.findDisk(s.options.Router.View(), diskID)
-	return d, id, err
+	return id, s.options.Router.Authorize(call.KeyID(), id.AttemptID().BucketID(), permission)
 }
 
 func (s *Server) writeFragment(call *rpc.Call, request *protocol.WriteFragmentRequest) {
-	d, id, err := s.authorizeFragment(call, request.DiskId, request.FragmentId, clustermap.Write)
+	id, err := s.authorizeFragment(call, request.FragmentId, clustermap.Write)
+	if err != nil {
+		call.Fail(err)
+		return
+	}
+	d, err := s.findDisk(s.options.Router.View(), request.DiskId)
 	if err != nil {
 		call.Fail(err)
 		return
@@ -54,15 +57,32 @@ func (s *Server) writeFragment(call *rpc.Call, request *protocol.WriteFragmentRe
 }
 
 func (s *Server) readFragment(call *rpc.Call, request *protocol.ReadFragmentRequest) {
-	d, id, err := s.authorizeFragment(call, request.DiskId, request.FragmentId, clustermap.Read)
+	id, err := s.authorizeFragment(call, request.FragmentId, clustermap.Read)
 	if err != nil {
 		call.Fail(err)
 		return
 	}
-	store, blocks := d.store.Load(), segment.BlockRange{First: request.FirstBlock, Count: request.BlockCount}
+	blocks := segment.BlockRange{First: request.FirstBlock, Count: request.BlockCount}
+	key := readKey{diskID: request.DiskId, fragmentID: id, blocks: blocks}
+	response := s.readRates.recordRead(key, request.CopyCount)
+	if response.IsRedirect {
+		call.Reply(response)
+		return
+	}
+	if request.UseCache {
+		s.cache.serveRead(call, key, response)
+		return
+	}
+	d, err := s.findDisk(s.options.Router.View(), request.DiskId)
+	if err != nil {
+		call.Fail(err)
+		return
+	}
+	store := d.store.Load()
 	if blocks.Count <= maxInlineBlockCount {
 		if table, data := store.ReadCached(id, blocks); data != nil {
-			call.ReplyPayload(&protocol.ReadFragmentResponse{ChecksumTable: table}, data)
+			response.ChecksumTable = table
+			call.ReplyPayload(response, data)
 			return
 		}
 	}
@@ -75,13 +95,15 @@ func (s *Server) readFragment(call *rpc.Call, request *protocol.ReadFragmentRequ
 			// The client verifies every block, so a large read need not pass through this process.
 			if blocks.Count > maxInlineBlockCount && call.CanSendFile() {
 				if table, cached := store.Prefetch(id, blocks); cached != nil {
-					call.ReplyFile(&protocol.ReadFragmentResponse{ChecksumTable: table}, (*rpc.FileRange)(cached))
+					response.ChecksumTable = table
+					call.ReplyFile(response, (*rpc.FileRange)(cached))
 					return nil
 				}
 			}
 			table, data, err := store.Read(id, blocks)
 			if err == nil {
-				call.ReplyPayload(&protocol.ReadFragmentResponse{ChecksumTable: table}, data)
+				response.ChecksumTable = table
+				call.ReplyPayload(response, data)
 			}
 			return err
 		})

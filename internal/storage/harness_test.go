@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"testing"
@@ -233,14 +234,21 @@ func (c *testCluster) startNode(name string, diskCount int) *testNode {
 	return n
 }
 
-func (n *testNode) start() error {
-	t := n.cluster.t
-	router := routing.New(routing.Options{
-		ClusterID: testClusterID, MetadataAddresses: metadataAddresses, Network: n.cluster.network.Host(n.name),
+func (c *testCluster) newRouter(host string) *routing.Router {
+	return routing.New(routing.Options{
+		ClusterID: testClusterID, MetadataAddresses: metadataAddresses, Network: c.network.Host(host),
 		Credential: rpc.Credential{KeyID: protocol.NodeKeyID, Secret: testSecret},
 	})
+}
+
+func (n *testNode) start() error {
+	t := n.cluster.t
+	router := n.cluster.newRouter(n.name)
 	rpcServer := n.cluster.serve(n.name, router.IsAdmin)
-	nodeAgent, err := agent.Open(agent.Options{FS: n.memory, Directory: "/agent", ClusterID: testClusterID, Router: router, Server: rpcServer})
+	nodeAgent, err := agent.Open(agent.Options{
+		FS: n.memory, Directory: "/agent", ClusterID: testClusterID, Router: router, Server: rpcServer,
+		Logger: slog.New(slog.DiscardHandler),
+	})
 	require.NoError(t, err)
 	n.router, n.registry = router, prometheus.NewRegistry()
 	server, err := Start(t.Context(), Options{

@@ -50,6 +50,8 @@ type Server struct {
 	options   Options
 	disks     []*disk
 	rebuilder *rebuilder
+	readRates readRates
+	cache     *fragmentCache
 	cancel    context.CancelFunc
 	running   sync.WaitGroup
 	// isRefused is set while the control leader refuses the registration.
@@ -73,6 +75,7 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 		d.registerMetrics()
 		s.running.Go(func() { d.supervise(ctx) })
 	}
+	s.cache = newFragmentCache(options.Router, options.Registerer)
 	s.registerHandlers()
 	s.running.Go(func() { s.register(ctx) })
 	return s, nil

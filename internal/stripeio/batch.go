@@ -1,7 +1,9 @@
 package stripeio
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +24,10 @@ type call struct {
 	// isInFlight holds until wait has returned the call.
 	isInFlight bool
 	isHedged   bool
+	// cacheNode, unless nil, receives the read in place of the disk's server.
+	cacheNode *protocol.Node
+	// allowsRedirect holds for at most one read of each fragment, so redirects cannot loop.
+	allowsRedirect bool
 
 	// Valid once wait has returned the call.
 	response protocol.ReadFragmentResponse
@@ -30,15 +36,17 @@ type call struct {
 	latency  time.Duration
 }
 
+func (c *call) isSuccessful() bool { return !c.isInFlight && c.err == nil && !c.response.IsRedirect }
+
 // batch runs the calls of one operation without a goroutine each, and wakes its
 // owner once for all of them. Only the owner uses its methods.
 type batch struct {
 	pool      *rpc.Pool
 	tracker   *tracker
 	startedAt time.Time
-	// requestBytes is the payload size of each call, and hedgeDelay the age at which it counts as slow.
+	// requestBytes is the payload size of each call.
 	requestBytes int
-	hedgeDelay   time.Duration
+	delays       hedgeDelays
 	calls        []*call
 	wake         chan struct{}
 	timer        *time.Timer
@@ -53,16 +61,17 @@ type batch struct {
 
 func (b *batch) initialize(pool *rpc.Pool, tracker *tracker, callCount, requestBytes int) {
 	b.pool, b.tracker, b.startedAt = pool, tracker, time.Now()
-	b.requestBytes, b.hedgeDelay = requestBytes, tracker.getHedgeDelay(requestBytes)
+	b.requestBytes = requestBytes
+	b.delays = tracker.getDelays(requestBytes)
 	b.calls, b.completed = make([]*call, 0, callCount), make([]*call, 0, callCount)
 	b.wake = make(chan struct{}, 1)
 }
 
-// start sends request to the server that holds started.diskID.
+// start sends request to started.cacheNode, or else to the server that holds started.diskID.
 func (b *batch) start(view *clustermap.View, started *call, request rpc.Request) {
 	started.startedAt, started.isInFlight = time.Now(), true
 	b.calls = append(b.calls, started)
-	node := view.NodeByDisk(started.diskID)
+	node := cmp.Or(started.cacheNode, view.NodeByDisk(started.diskID))
 	if node == nil {
 		b.complete(started, nil, protocol.Errorf(protocol.Code_STALE_MAP, "the disk is not in the cluster map at epoch %d", view.Epoch()))
 		return
@@ -102,6 +111,7 @@ func (b *batch) wait(ctx context.Context, callCount int, maxDelay time.Duration)
 		select {
 		case <-b.wake:
 		case <-b.timer.C:
+			b.delays = b.tracker.getDelays(b.requestBytes)
 		case <-ctx.Done():
 		}
 		b.mutex.Lock()
@@ -115,18 +125,38 @@ func (b *batch) wait(ctx context.Context, callCount int, maxDelay time.Duration)
 	return completed
 }
 
-// assessCall reports whether a call is a candidate for a hedge, and whether its disk is known to be slow or down.
+// assessCall reports whether a call is a candidate for a hedge, and whether its disk has failed or is down.
 func (b *batch) assessCall(transfer *Transfer, view *clustermap.View, assessed *call) (isSlow, isUnhealthy bool) {
 	age := time.Since(assessed.startedAt)
 	if !assessed.isInFlight || assessed.isHedged || age < b.tracker.minHedgeDelay {
 		return false, false
 	}
 	health := transfer.getHealth(view, b.tracker, assessed.diskID)
-	return age >= b.hedgeDelay || health == down, health != healthy
+	isUnhealthy = health >= suspect && age >= b.delays.unhealthy && b.mayExceedBudget(assessed)
+	return age >= b.delays.budgeted || (health == down && age >= b.delays.unhealthy), isUnhealthy
 }
 
-func (b *batch) isOverdue(slow *call) bool {
-	return time.Since(slow.startedAt) >= max(minOverdueDelay, overdueFactor*b.hedgeDelay)
+func (b *batch) isOverdue(straggler *call) bool {
+	return time.Since(straggler.startedAt) >= b.delays.overdue && b.mayExceedBudget(straggler)
+}
+
+// mayExceedBudget reports whether another server has answered since straggler started, or the silence is too long.
+func (b *batch) mayExceedBudget(straggler *call) bool {
+	return slices.ContainsFunc(b.calls, (*call).isSuccessful) || b.tracker.hasSucceededSince(straggler.startedAt) ||
+		time.Since(straggler.startedAt) >= maxSilenceDuration
+}
+
+// getCheckDelay returns the time until the next call reaches the budgeted hedge delay, within bounds.
+func (b *batch) getCheckDelay() time.Duration {
+	delay := min(b.delays.budgeted, maxCheckInterval)
+	now := time.Now()
+	for _, call := range b.calls {
+		remaining := b.delays.budgeted - now.Sub(call.startedAt)
+		if call.isInFlight && !call.isHedged && remaining > 0 {
+			delay = min(delay, remaining)
+		}
+	}
+	return delay
 }
 
 // checkDeadline returns an error once ctx has ended or, if it has no deadline, timeout has passed.
@@ -137,24 +167,8 @@ func (b *batch) checkDeadline(ctx context.Context, timeout time.Duration) error 
 	return context.Cause(ctx)
 }
 
-// recordSuccess reports the latency of a finished operation, and the servers that lost against a hedge by a wide margin.
-func (b *batch) recordSuccess() {
-	var maxLatency time.Duration
-	for _, call := range b.calls {
-		if !call.isInFlight && call.err == nil {
-			maxLatency = max(maxLatency, call.latency)
-			if call.latency < b.hedgeDelay {
-				b.tracker.clearSuspect(call.nodeID, call.diskID)
-			}
-		}
-	}
-	for _, call := range b.calls {
-		if call.isInFlight && call.isHedged && time.Since(call.startedAt) > outlierFactor*maxLatency {
-			b.tracker.addSuspect(suspectKey{nodeID: call.nodeID})
-		}
-	}
-	b.tracker.recordSuccess(b.requestBytes, len(b.calls), maxLatency)
-}
+// recordSuccess reports the calls of a finished operation to the tracker.
+func (b *batch) recordSuccess() { b.tracker.recordSuccess(b.requestBytes, b.calls) }
 
 // close cancels the calls in flight. Afterwards their request payloads may be reused.
 func (b *batch) close() {

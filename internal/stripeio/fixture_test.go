@@ -41,7 +41,9 @@ type fixture struct {
 	requestCount, readBytes int
 	// stallInterval, if set, makes every request with that spacing slow, on whichever server.
 	stallInterval int
-	reports       []*protocol.ReportFragmentsRequest
+	// drawLatency, if set, maps a server's latency to that of one request. It runs under mutex.
+	drawLatency func(time.Duration) time.Duration
+	reports     []*protocol.ReportFragmentsRequest
 }
 
 type copyID struct {
@@ -49,7 +51,10 @@ type copyID struct {
 	fragmentID protocol.FragmentID
 }
 
-type storedFragment struct{ table, data []byte }
+type storedFragment struct {
+	table, data []byte
+	readCount   int
+}
 
 func getHostName(nodeID uint32) string { return fmt.Sprint("server", nodeID) }
 
@@ -83,7 +88,8 @@ func (f *fixture) startServer(id uint32) {
 	server := rpc.NewServer(rpc.ServerOptions{ClusterID: "test", GetSecrets: func(context.Context, string) ([]string, error) { return []string{"secret"}, nil }})
 	rpc.Handle(server, protocol.Method_WRITE_FRAGMENT, rpc.AccessKey, func(ctx context.Context, call *rpc.Call, request *protocol.WriteFragmentRequest) (rpc.Message, error) {
 		return nil, f.serveRequest(ctx, id, func() error {
-			f.fragments[copyID{request.DiskId, protocol.FragmentID(request.FragmentId)}] = &storedFragment{request.ChecksumTable, slices.Clone(call.Payload().Bytes)}
+			stored := &storedFragment{table: request.ChecksumTable, data: slices.Clone(call.Payload().Bytes)}
+			f.fragments[copyID{request.DiskId, protocol.FragmentID(request.FragmentId)}] = stored
 			return nil
 		})
 	})
@@ -96,6 +102,7 @@ func (f *fixture) startServer(id uint32) {
 				}
 				data := stored.data[request.FirstBlock*checksum.BlockSize : min(int(request.FirstBlock+request.BlockCount)*checksum.BlockSize, len(stored.data))]
 				f.readBytes += len(data)
+				stored.readCount++
 				call.ReplyPayload(&protocol.ReadFragmentResponse{ChecksumTable: stored.table}, buffer.Wrap(slices.Clone(data)))
 				return nil
 			})
@@ -118,6 +125,9 @@ func (f *fixture) serveRequest(ctx context.Context, id uint32, serve func() erro
 	var latency time.Duration
 	f.update(func() {
 		f.requestCount, latency, err = f.requestCount+1, f.latencies[id], f.failures[id]
+		if f.drawLatency != nil {
+			latency = f.drawLatency(latency)
+		}
 		if f.stallInterval > 0 && f.requestCount%f.stallInterval == 0 {
 			latency = 100 * normalLatency
 		}

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"math/rand/v2"
 	"strings"
 
 	"github.com/curlew-genomics/cpstore/internal/buffer"
 	"github.com/curlew-genomics/cpstore/internal/checksum"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/erasure"
+	"github.com/curlew-genomics/cpstore/internal/placement"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -32,16 +32,26 @@ type reading struct {
 	view                   *clustermap.View
 	stripe                 *protocol.Stripe
 	firstBlock, blockCount int
+	// isSpread lets the read use parity fragments and caches to spread load, although no server is failing.
+	isSpread bool
+	// copyCount is the number of servers that serve each fragment: its disk's, and copyCount-1 caches.
+	// It is 0 if the read must not use a cache.
+	copyCount int
+	caches    placement.CacheRing
 	// blocks holds the verified blocks of each received fragment.
-	blocks                                      []*buffer.Buffer
-	required, started, received, failed, hedged fragmentSet
+	blocks             []*buffer.Buffer
+	required, received fragmentSet
+	// These concern only the requests to a fragment's own disk. A redirect removes the fragment from started.
+	started, failed, redirected fragmentSet
 }
 
 // ReadExtent returns the verified bytes of an extent of a valid stripe, in order.
 // The caller releases the buffers.
 func (t *Transfer) ReadExtent(ctx context.Context, stripe *protocol.Stripe, extent erasure.Extent) ([]*buffer.Buffer, error) {
 	required := fragmentSet(1<<extent.FragmentCount-1) << extent.FirstFragment
-	blocks, err := t.readBlocks(ctx, stripe, required, extent.FirstBlock, extent.BlockCount)
+	r := t.newReading(stripe, required, extent.FirstBlock, extent.BlockCount)
+	r.enableSpreading()
+	blocks, err := r.readBlocks(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +77,7 @@ func (t *Transfer) ReadFragments(ctx context.Context, stripe *protocol.Stripe, f
 		}
 		required |= 1 << index
 	}
-	blocks, err := t.readBlocks(ctx, stripe, required, 0, checksum.CountBlocks(stripe.FragmentSize()))
+	blocks, err := t.newReading(stripe, required, 0, checksum.CountBlocks(stripe.FragmentSize())).readBlocks(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -90,16 +100,21 @@ func ReleaseAll(buffers []*buffer.Buffer) {
 	}
 }
 
-// readBlocks returns a slice indexed by fragment, in which the required elements are set.
-func (t *Transfer) readBlocks(ctx context.Context, stripe *protocol.Stripe, required fragmentSet, firstBlock, blockCount int) ([]*buffer.Buffer, error) {
-	r := &reading{
-		transfer: t, view: t.router.View(), stripe: stripe, required: required, firstBlock: firstBlock, blockCount: blockCount,
+func (t *Transfer) newReading(stripe *protocol.Stripe, required fragmentSet, firstBlock, blockCount int) *reading {
+	return &reading{
+		transfer: t, view: t.router.View(), stripe: stripe,
+		required: required, firstBlock: firstBlock, blockCount: blockCount,
 		blocks: make([]*buffer.Buffer, len(stripe.DiskIds)),
 	}
-	r.initialize(t.router.Pool(), &t.reads, required.getCount(), min(blockCount*checksum.BlockSize, stripe.FragmentSize()-firstBlock*checksum.BlockSize))
+}
+
+// readBlocks returns a slice indexed by fragment, in which the required elements are set.
+func (r *reading) readBlocks(ctx context.Context) ([]*buffer.Buffer, error) {
+	requestBytes := min(r.blockCount*checksum.BlockSize, r.stripe.FragmentSize()-r.firstBlock*checksum.BlockSize)
+	r.initialize(r.transfer.router.Pool(), &r.transfer.reads, r.required.getCount(), requestBytes)
 	err := r.run(ctx)
 	r.close()
-	if err == nil && required&^r.received != 0 {
+	if err == nil && r.required&^r.received != 0 {
 		err = r.decode()
 	}
 	if err != nil {
@@ -108,7 +123,7 @@ func (t *Transfer) readBlocks(ctx context.Context, stripe *protocol.Stripe, requ
 	}
 	r.recordSuccess()
 	for index, blocks := range r.blocks {
-		if !required.has(index) {
+		if !r.required.has(index) {
 			blocks.Release()
 			r.blocks[index] = nil
 		}
@@ -119,82 +134,84 @@ func (t *Transfer) readBlocks(ctx context.Context, stripe *protocol.Stripe, requ
 // run returns nil once it has received the required fragments, or any k.
 func (r *reading) run(ctx context.Context) error {
 	dataCount := int(r.stripe.DataFragmentCount)
-	r.startFirstReads()
 	for {
 		awaitedCount := min((r.required &^ r.received).getCount(), dataCount-r.received.getCount())
 		if awaitedCount <= 0 {
 			return nil
 		}
-		if r.required&r.failed != 0 && len(r.blocks)-r.failed.getCount() < dataCount {
+		lost := r.failed &^ r.received
+		if r.required&lost != 0 && len(r.blocks)-lost.getCount() < dataCount {
 			return r.describeFailures()
 		}
 		if err := r.checkDeadline(ctx, r.transfer.Timeout); err != nil {
 			return fmt.Errorf("read fragments: %w", err)
 		}
 		r.hedgeStragglers()
-		if r.required&^r.started != 0 || r.required&(r.failed|r.hedged) != 0 {
-			r.startDecodingReads()
-		}
-		for _, completed := range r.wait(ctx, awaitedCount, min(r.hedgeDelay, maxCheckInterval)) {
+		r.startReads()
+		for _, completed := range r.wait(ctx, awaitedCount, r.getCheckDelay()) {
 			r.recordCall(completed)
 		}
 	}
 }
 
-// startFirstReads requests the required fragments whose disks are healthy.
-func (r *reading) startFirstReads() {
-	for index := range r.blocks {
-		if r.required.has(index) && r.getHealth(index) == healthy {
-			r.startRead(index)
+// getExpected returns the fragments that are received, or whose request is in flight and not hedged.
+func (r *reading) getExpected() fragmentSet {
+	expected := r.received
+	for _, read := range r.calls {
+		if read.isInFlight && !read.isHedged {
+			expected |= 1 << read.fragmentIndex
+		}
+	}
+	return expected
+}
+
+// isSufficient reports whether fragments holds the required ones, or any k.
+func (r *reading) isSufficient(fragments fragmentSet) bool {
+	return r.required&^fragments == 0 || fragments.getCount() >= int(r.stripe.DataFragmentCount)
+}
+
+// startReads requests fragments, from the best sources first, until the expected ones are sufficient.
+func (r *reading) startReads() {
+	expected := r.getExpected()
+	if r.isSufficient(expected) {
+		return
+	}
+	var sources [protocol.MaxStripeFragments]source
+	for _, chosen := range r.appendSources(sources[:0], ^(expected | r.started)) {
+		r.startRead(chosen)
+		expected |= 1 << chosen.fragmentIndex
+		if r.isSufficient(expected) {
+			return
 		}
 	}
 }
 
-// startDecodingReads brings the number of fragments that are received or promptly
-// expected to k. It prefers healthy disks, and among equals the required fragments.
-func (r *reading) startDecodingReads() {
-	offset := rand.N(len(r.blocks))
-	for allowedHealth := healthy; allowedHealth <= down; allowedHealth++ {
-		for _, candidates := range [...]fragmentSet{r.required, ^r.required} {
-			for step := range r.blocks {
-				isDirect := r.required&^r.started == 0 && r.required&(r.failed|r.hedged) == 0
-				if isDirect || r.countExpected() >= int(r.stripe.DataFragmentCount) {
-					return
-				}
-				if index := (offset + step) % len(r.blocks); (candidates &^ r.started).has(index) && r.getHealth(index) <= allowedHealth {
-					r.startRead(index)
-				}
-			}
-		}
-	}
-}
-
-func (r *reading) countExpected() int {
-	return (r.received | r.started&^(r.failed|r.hedged)).getCount()
-}
-
-// hedgeStragglers stops counting on slow reads, so that other fragments are requested.
+// hedgeStragglers stops expecting slow reads, so that other sources are asked.
 func (r *reading) hedgeStragglers() {
-	for _, slow := range r.calls {
-		isSlow, isUnhealthy := r.assessCall(r.transfer, r.view, slow)
-		if !isSlow || r.started.getCount() == len(r.blocks) {
+	for _, straggler := range r.calls {
+		isSlow, isUnhealthy := r.assessCall(r.transfer, r.view, straggler)
+		if !isSlow || (r.started|r.received).getCount() == len(r.blocks) {
 			continue
 		}
-		addedCount := max(int(r.stripe.DataFragmentCount)-r.countExpected(), 0) + 1
-		if isUnhealthy || r.isOverdue(slow) || r.tracker.acquireHedges(addedCount) {
-			slow.isHedged = true
-			r.hedged |= 1 << slow.fragmentIndex
+		addedCount := max(int(r.stripe.DataFragmentCount)-r.getExpected().getCount(), 0) + 1
+		straggler.isHedged = isUnhealthy || r.isOverdue(straggler) || r.tracker.acquireHedges(addedCount)
+		if straggler.isHedged && straggler.cacheNode != nil {
+			r.copyCount = 0
 		}
 	}
 }
 
-func (r *reading) getHealth(fragmentIndex int) health {
-	return r.transfer.getHealth(r.view, r.tracker, r.stripe.DiskIds[fragmentIndex])
-}
-
-func (r *reading) startRead(fragmentIndex int) {
-	r.started |= 1 << fragmentIndex
-	read := &call{fragmentIndex: fragmentIndex, diskID: r.stripe.DiskIds[fragmentIndex], fragmentID: r.stripe.FragmentID(fragmentIndex)}
+func (r *reading) startRead(chosen source) {
+	read := &call{
+		fragmentIndex:  chosen.fragmentIndex,
+		diskID:         r.stripe.DiskIds[chosen.fragmentIndex],
+		fragmentID:     r.stripe.FragmentID(chosen.fragmentIndex),
+		cacheNode:      chosen.cacheNode,
+		allowsRedirect: r.copyCount == 1 && !r.redirected.has(chosen.fragmentIndex),
+	}
+	if read.cacheNode == nil {
+		r.started |= 1 << read.fragmentIndex
+	}
 	r.start(r.view, read, rpc.Request{
 		Method: protocol.Method_READ_FRAGMENT,
 		Message: &protocol.ReadFragmentRequest{
@@ -202,6 +219,8 @@ func (r *reading) startRead(fragmentIndex int) {
 			FragmentId: read.fragmentID[:],
 			FirstBlock: uint32(r.firstBlock),
 			BlockCount: uint32(r.blockCount),
+			CopyCount:  uint32(r.copyCount),
+			UseCache:   read.cacheNode != nil,
 		},
 		Response: &read.response,
 		IsBulk:   r.requestBytes > bulkBytes,
@@ -209,6 +228,15 @@ func (r *reading) startRead(fragmentIndex int) {
 }
 
 func (r *reading) recordCall(read *call) {
+	if read.err == nil {
+		r.recordCopyCount(read.response.CopyCount)
+	}
+	if read.err == nil && read.response.IsRedirect && read.allowsRedirect {
+		read.payload.Release()
+		r.started &^= 1 << read.fragmentIndex
+		r.redirected |= 1 << read.fragmentIndex
+		return
+	}
 	data := read.payload.GetBytes()
 	if read.err == nil && len(data) != r.requestBytes {
 		read.err = protocol.Errorf(protocol.Code_CORRUPT, "reply has %d bytes, expected %d", len(data), r.requestBytes)
@@ -217,11 +245,18 @@ func (r *reading) recordCall(read *call) {
 		read.err = verifyBlocks(r.stripe, read.fragmentIndex, r.firstBlock, read.response.ChecksumTable, data)
 	}
 	if read.err == nil {
+		// A cache and the disk may both have answered.
+		r.blocks[read.fragmentIndex].Release()
 		r.blocks[read.fragmentIndex] = read.payload
 		r.received |= 1 << read.fragmentIndex
 		return
 	}
 	read.payload.Release()
+	if read.cacheNode != nil {
+		// The failure of a cache is no evidence about the stored fragment.
+		r.copyCount = 0
+		return
+	}
 	r.failed |= 1 << read.fragmentIndex
 	r.tracker.recordFailure(read)
 	if code := protocol.GetCode(read.err); code == protocol.Code_CORRUPT || code == protocol.Code_NOT_FOUND {

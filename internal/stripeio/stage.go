@@ -83,12 +83,12 @@ func (s *staging) getTable(fragmentIndex int) []byte {
 
 func (s *staging) run(ctx context.Context) error {
 	for {
-		maxDelay := min(s.hedgeDelay, maxCheckInterval)
 		if !time.Now().Before(s.retryAt) {
 			if err := s.startUnassigned(); err != nil {
 				return s.addLastFailure(err)
 			}
 		}
+		maxDelay := s.getCheckDelay()
 		if retryDelay := time.Until(s.retryAt); retryDelay > 0 {
 			maxDelay = min(maxDelay, retryDelay)
 		}
@@ -140,8 +140,9 @@ func (s *staging) startUnassigned() error {
 	pickers := s.transfer.getPickers()
 	if len(s.calls) == 0 {
 		diskIDs, _ := pickers.primary.Pick(len(s.fragments), nil, func(diskID uint32) bool {
-			return s.transfer.getHealth(pickers.view, s.tracker, diskID) != healthy
+			return s.transfer.getHealth(pickers.view, s.tracker, diskID) >= suspect
 		})
+		s.replaceSlowDisks(pickers, diskIDs, nil)
 		for index, diskID := range diskIDs {
 			s.startWrite(pickers, index, diskID)
 		}
@@ -177,26 +178,21 @@ func (s *staging) scheduleRetry(cause error) error {
 // worse than worstHealth. The placement rule holds whichever writes in flight win.
 func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth health) (uint32, error) {
 	keptDiskIDs := slices.DeleteFunc(slices.Clone(s.stripe.DiskIds), func(diskID uint32) bool { return diskID == 0 })
-	var slowNodeIDs []uint32
 	for _, call := range s.calls {
-		switch {
-		case !call.isInFlight:
-		case call.fragmentIndex == fragmentIndex || s.stripe.DiskIds[call.fragmentIndex] != 0:
-			slowNodeIDs = append(slowNodeIDs, call.nodeID)
-		default:
+		if call.isInFlight && call.fragmentIndex != fragmentIndex && s.stripe.DiskIds[call.fragmentIndex] == 0 {
 			keptDiskIDs = append(keptDiskIDs, call.diskID)
 		}
 	}
-	for allowedHealth := healthy; ; allowedHealth++ {
+	for allowedHealth := slow; ; allowedHealth++ {
 		picker := pickers.primary
 		if allowedHealth == down {
 			picker = pickers.fallback
 		}
 		diskIDs, err := picker.Pick(1, keptDiskIDs, func(diskID uint32) bool {
-			return slices.Contains(s.failedDiskIDs, diskID) || slices.Contains(slowNodeIDs, pickers.view.NodeByDisk(diskID).Id) ||
-				s.transfer.getHealth(pickers.view, s.tracker, diskID) > allowedHealth
+			return !s.isUsable(pickers, diskID, allowedHealth)
 		})
 		if err == nil {
+			s.replaceSlowDisks(pickers, diskIDs, keptDiskIDs)
 			return diskIDs[0], nil
 		}
 		if allowedHealth == worstHealth {
@@ -205,27 +201,51 @@ func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth heal
 	}
 }
 
+// isUsable excludes the disks that have failed this stripe, and the servers that have yet to answer for it.
+func (s *staging) isUsable(pickers *pickers, diskID uint32, worstHealth health) bool {
+	nodeID := pickers.view.NodeByDisk(diskID).Id
+	isBusy := slices.ContainsFunc(s.calls, func(c *call) bool { return c.isInFlight && c.nodeID == nodeID })
+	if isBusy || slices.Contains(s.failedDiskIDs, diskID) {
+		return false
+	}
+	return s.transfer.getHealth(pickers.view, s.tracker, diskID) <= worstHealth
+}
+
+// replaceSlowDisks replaces each of diskIDs that is on a slow server, unless that narrows the spread over racks.
+func (s *staging) replaceSlowDisks(pickers *pickers, diskIDs, keptDiskIDs []uint32) {
+	isExcluded := func(diskID uint32) bool { return !s.isUsable(pickers, diskID, healthy) }
+	for index, diskID := range diskIDs {
+		if s.transfer.getHealth(pickers.view, s.tracker, diskID) != slow {
+			continue
+		}
+		s.tracker.considerServer(pickers.view.NodeByDisk(diskID).Id)
+		otherDiskIDs := slices.Concat(keptDiskIDs, diskIDs[:index], diskIDs[index+1:])
+		diskIDs[index] = pickers.primary.PickSubstitute(diskID, otherDiskIDs, isExcluded)
+	}
+}
+
 // hedgeStragglers sends slow fragments to a second disk. While no fragment is
 // durable, the cause is more likely this client's link or general overload.
 func (s *staging) hedgeStragglers() {
 	durableCount := len(s.fragments) - s.missingCount
-	for _, slow := range s.calls {
-		if s.stripe.DiskIds[slow.fragmentIndex] != 0 || s.hedgeCount >= len(s.fragments) {
+	for _, straggler := range s.calls {
+		if s.stripe.DiskIds[straggler.fragmentIndex] != 0 || s.hedgeCount >= len(s.fragments) {
 			continue
 		}
 		pickers := s.transfer.getPickers()
-		isSlow, isUnhealthy := s.assessCall(s.transfer, pickers.view, slow)
+		isSlow, isUnhealthy := s.assessCall(s.transfer, pickers.view, straggler)
 		if !isSlow {
 			continue
 		}
-		isFree := isUnhealthy || durableCount > 0 && s.isOverdue(slow)
+		isFree := isUnhealthy || durableCount > 0 && s.isOverdue(straggler)
 		if !isFree && durableCount < s.missingCount {
 			continue
 		}
-		if diskID, err := s.pickDisk(pickers, slow.fragmentIndex, suspect); err == nil && (isFree || s.tracker.acquireHedges(1)) {
-			slow.isHedged = true
+		diskID, err := s.pickDisk(pickers, straggler.fragmentIndex, suspect)
+		if err == nil && (isFree || s.tracker.acquireHedges(1)) {
+			straggler.isHedged = true
 			s.hedgeCount++
-			s.startWrite(pickers, slow.fragmentIndex, diskID)
+			s.startWrite(pickers, straggler.fragmentIndex, diskID)
 		}
 	}
 }

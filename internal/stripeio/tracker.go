@@ -1,9 +1,9 @@
 package stripeio
 
 import (
+	"math"
 	"math/bits"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -15,35 +15,49 @@ const (
 	minWriteHedgeDelay = 10 * time.Millisecond
 	// initialHedgeDelay applies until a size class has a latency sample. It doubles with each class.
 	initialHedgeDelay = 200 * time.Millisecond
+	// The hedge delay is a multiple of the median latency: minHedgeFactor while the budget is full,
+	// and doubled hedgeFactorDoublingCount times while it is empty. So the budget goes to the slowest requests.
+	minHedgeFactor           = 1.5
+	minBulkHedgeFactor       = 3
+	hedgeFactorDoublingCount = 3
 	// maxCheckInterval bounds how long a request waits for a server that has been found down.
 	maxCheckInterval = 100 * time.Millisecond
-	// A request is overdue after overdueFactor hedge delays and at least
+	// A request is overdue after overdueFactor times the hedge delay of a full budget, and at least
 	// minOverdueDelay. It is then hedged regardless of the budget.
-	overdueFactor   = 4
-	minOverdueDelay = 250 * time.Millisecond
+	overdueFactor        = 12
+	initialOverdueFactor = 4
+	minOverdueDelay      = 250 * time.Millisecond
+	// A congested client takes healthy servers for unresponsive, so that verdict counts only
+	// for a request older than unhealthyFactor times the median latency.
+	unhealthyFactor = 6
+	// While no server answers, the cause is probably this client, and the budget binds for maxSilenceDuration.
+	maxSilenceDuration = 2 * time.Second
 	// Every requestsPerHedge requests pay for one hedged request, and at most maxHedgeBurst accumulate.
 	requestsPerHedge = 20
 	maxHedgeBurst    = 32
-	// A server whose hedged request took outlierFactor times as long as the others becomes a suspect.
+	maxHedgeDebt     = maxHedgeBurst * requestsPerHedge
+	// hedgePenalty is charged for a hedge that the original request outran, and for an OVERLOADED reply.
+	hedgePenalty = 2 * requestsPerHedge
+	// A hedged request is lost if it is unanswered after outlierFactor times the latency of the answered ones.
 	outlierFactor      = 2
 	minSuspectDuration = 20 * time.Millisecond
 	maxSuspectDuration = 2 * time.Second
-	// suspicionRetention is how long an expired suspicion lengthens the next one.
-	suspicionRetention = time.Minute
 	// Size classes end at 64 KiB, 256 KiB, 1 MiB and 4 MiB.
 	sizeClassCount = 4
 )
 
 // tracker decides when reads, or writes, are hedged, and which disks they avoid.
+// Its maps hold at most one element for each server and disk of the cluster.
 type tracker struct {
 	minHedgeDelay time.Duration
-	// suspects holds a suspectMap, which is replaced and never modified.
-	suspects atomic.Value
 
-	mutex     sync.Mutex
-	latencies [sizeClassCount]struct{ mean, deviation time.Duration }
-	// hedgeDebt is the number of requests that must succeed to refill the hedge budget.
-	hedgeDebt int
+	mutex            sync.Mutex
+	latencies        [sizeClassCount]latencyWindow
+	slownessByNodeID map[uint32]slownessAverage
+	suspects         map[suspectKey]suspicion
+	// hedgeDebt is the number of requests that must succeed to refill the hedge budget. It is at most maxHedgeDebt.
+	hedgeDebt          int
+	latestSuccessStart time.Time
 }
 
 // suspectKey has one field set.
@@ -54,34 +68,50 @@ type suspicion struct {
 	duration time.Duration
 }
 
-type suspectMap map[suspectKey]suspicion
+func newTracker(minHedgeDelay time.Duration) tracker {
+	return tracker{
+		minHedgeDelay:    minHedgeDelay,
+		slownessByNodeID: map[uint32]slownessAverage{},
+		suspects:         map[suspectKey]suspicion{},
+	}
+}
 
 func getSizeClass(size int) int { return min((bits.Len(uint(size-1)>>16)+1)/2, sizeClassCount-1) }
 
-// getHedgeDelay returns the age at which a request of size bytes counts as slow.
-// It follows the recent latencies, so it grows when every server is loaded.
-func (t *tracker) getHedgeDelay(size int) time.Duration {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	latency := t.latencies[getSizeClass(size)]
-	if latency.mean == 0 {
-		return initialHedgeDelay << getSizeClass(size)
-	}
-	return max(t.minHedgeDelay, 2*latency.mean+4*latency.deviation)
+// hedgeDelays are the ages at which a request is hedged.
+type hedgeDelays struct {
+	budgeted time.Duration
+	// These apply regardless of the budget: unhealthy if the server has failed or is down, and overdue to any server.
+	unhealthy, overdue time.Duration
 }
 
-// recordSuccess notes the highest latency among the requestCount successful requests of one operation.
-func (t *tracker) recordSuccess(size, requestCount int, sample time.Duration) {
+// getDelays follows the recent latencies of requests of size bytes, so the delays grow with general load.
+func (t *tracker) getDelays(size int) hedgeDelays {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.hedgeDebt = max(t.hedgeDebt-requestCount, 0)
-	latency := &t.latencies[getSizeClass(size)]
-	if latency.mean == 0 {
-		latency.mean, latency.deviation = max(sample, 1), sample/2
-		return
+	median := t.latencies[getSizeClass(size)].median
+	if median == 0 {
+		delay := initialHedgeDelay << getSizeClass(size)
+		return hedgeDelays{budgeted: delay, overdue: initialOverdueFactor * delay}
 	}
-	latency.deviation += ((sample - latency.mean).Abs() - latency.deviation) / 16
-	latency.mean += (sample - latency.mean) / 16
+	baseDelay := minHedgeFactor * float64(median)
+	if size > bulkBytes {
+		baseDelay = minBulkHedgeFactor * float64(median)
+	}
+	baseDelay = max(baseDelay, float64(t.minHedgeDelay))
+	debtFactor := math.Exp2(hedgeFactorDoublingCount * float64(t.hedgeDebt) / maxHedgeDebt)
+	return hedgeDelays{
+		budgeted:  time.Duration(debtFactor * baseDelay),
+		unhealthy: unhealthyFactor * median,
+		overdue:   max(time.Duration(overdueFactor*baseDelay), minOverdueDelay),
+	}
+}
+
+// hasSucceededSince reports whether a request that started after startedAt has succeeded.
+func (t *tracker) hasSucceededSince(startedAt time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.latestSuccessStart.After(startedAt)
 }
 
 // acquireHedges reports whether the budget covers requestCount hedged requests, and charges them.
@@ -89,65 +119,118 @@ func (t *tracker) acquireHedges(requestCount int) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	debt := t.hedgeDebt + requestCount*requestsPerHedge
-	if debt > maxHedgeBurst*requestsPerHedge {
+	if debt > maxHedgeDebt {
 		return false
 	}
 	t.hedgeDebt = debt
 	return true
 }
 
-// recordFailure makes the call's disk or server a suspect, unless the error concerns only the request.
-func (t *tracker) recordFailure(failed *call) {
-	switch protocol.GetCode(failed.err) {
-	case protocol.Code_DISK_FULL, protocol.Code_DISK_OFFLINE:
-		t.addSuspect(suspectKey{diskID: failed.diskID})
-	case protocol.Code_UNAVAILABLE, protocol.Code_OUTCOME_UNKNOWN:
-		t.addSuspect(suspectKey{nodeID: failed.nodeID})
-	}
+func (t *tracker) addDebtLocked(requestCount int) {
+	t.hedgeDebt = min(max(t.hedgeDebt+requestCount, 0), maxHedgeDebt)
 }
 
-// addSuspect starts a suspicion, twice as long as the previous one unless clearSuspect came in between.
-func (t *tracker) addSuspect(key suspectKey) {
-	t.updateSuspects(func(suspects suspectMap) {
-		if previous := suspects[key]; !time.Now().Before(previous.expiry) {
-			duration := min(max(2*previous.duration, minSuspectDuration), maxSuspectDuration)
-			suspects[key] = suspicion{time.Now().Add(duration), duration}
-		}
-	})
-}
-
-// clearSuspect notes a prompt answer.
-func (t *tracker) clearSuspect(nodeID, diskID uint32) {
-	for _, key := range [...]suspectKey{{nodeID: nodeID}, {diskID: diskID}} {
-		if _, isPresent := t.getSuspects()[key]; isPresent {
-			t.updateSuspects(func(suspects suspectMap) { delete(suspects, key) })
-		}
-	}
-}
-
-func (t *tracker) isSuspect(nodeID, diskID uint32) bool {
-	for _, key := range [...]suspectKey{{nodeID: nodeID}, {diskID: diskID}} {
-		if found, isPresent := t.getSuspects()[key]; isPresent && time.Until(found.expiry) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-func (t *tracker) getSuspects() suspectMap {
-	suspects, _ := t.suspects.Load().(suspectMap)
-	return suspects
-}
-
-func (t *tracker) updateSuspects(update func(suspectMap)) {
+// recordSuccess updates the latencies and the budget from the calls, of size bytes each, of a successful operation.
+func (t *tracker) recordSuccess(size int, calls []*call) {
+	now := time.Now()
+	minLatency, maxLatency := getLatencyRange(calls)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	suspects := suspectMap{}
-	for key, kept := range t.getSuspects() {
-		if time.Since(kept.expiry) < suspicionRetention {
-			suspects[key] = kept
+	window := &t.latencies[getSizeClass(size)]
+	// A delay that all requests share is no server's fault, and no latency below minHedgeDelay makes a server slow.
+	baseline := max(window.median, min(minLatency, window.lastMinimum), t.minHedgeDelay/2)
+	window.lastMinimum = minLatency
+	for _, call := range calls {
+		var latency time.Duration
+		switch {
+		case call.isSuccessful():
+			latency = call.latency
+			t.recordAnswerLocked(call)
+		case call.isInFlight && call.isHedged:
+			latency = now.Sub(call.startedAt)
+		default:
+			continue
+		}
+		// The age of a lost request depends on the hedge delay, so it must not feed back into the median.
+		slowness := maxSlownessSample
+		if latency <= outlierFactor*maxLatency {
+			window.addSample(latency)
+			slowness = math.Log2(float64(latency) / float64(baseline))
+		}
+		t.slownessByNodeID[call.nodeID] = t.slownessByNodeID[call.nodeID].addSample(slowness, now)
+	}
+}
+
+// getLatencyRange requires a successful call.
+func getLatencyRange(calls []*call) (minLatency, maxLatency time.Duration) {
+	minLatency = math.MaxInt64
+	for _, call := range calls {
+		if call.isSuccessful() {
+			minLatency = min(minLatency, call.latency)
+			maxLatency = max(maxLatency, call.latency)
 		}
 	}
-	update(suspects)
-	t.suspects.Store(suspects)
+	return minLatency, maxLatency
+}
+
+func (t *tracker) recordAnswerLocked(answered *call) {
+	if answered.startedAt.After(t.latestSuccessStart) {
+		t.latestSuccessStart = answered.startedAt
+	}
+	if answered.isHedged {
+		t.addDebtLocked(hedgePenalty)
+		return
+	}
+	t.addDebtLocked(-1)
+	delete(t.suspects, suspectKey{nodeID: answered.nodeID})
+	delete(t.suspects, suspectKey{diskID: answered.diskID})
+}
+
+// recordFailure makes the call's disk or server a suspect, unless the error concerns only the request.
+func (t *tracker) recordFailure(failed *call) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch protocol.GetCode(failed.err) {
+	case protocol.Code_DISK_FULL, protocol.Code_DISK_OFFLINE:
+		t.addSuspectLocked(suspectKey{diskID: failed.diskID})
+	case protocol.Code_UNAVAILABLE, protocol.Code_OUTCOME_UNKNOWN:
+		t.addSuspectLocked(suspectKey{nodeID: failed.nodeID})
+	case protocol.Code_OVERLOADED:
+		t.addDebtLocked(hedgePenalty)
+	}
+}
+
+// addSuspectLocked starts a suspicion, twice as long as the previous one unless a request has succeeded in between.
+func (t *tracker) addSuspectLocked(key suspectKey) {
+	previous := t.suspects[key]
+	if time.Now().Before(previous.expiry) {
+		return
+	}
+	duration := min(max(2*previous.duration, minSuspectDuration), maxSuspectDuration)
+	t.suspects[key] = suspicion{time.Now().Add(duration), duration}
+}
+
+// getHealth returns healthy, slow or suspect.
+func (t *tracker) getHealth(nodeID, diskID uint32) health {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, key := range [...]suspectKey{{nodeID: nodeID}, {diskID: diskID}} {
+		if found, isPresent := t.suspects[key]; isPresent && time.Until(found.expiry) > 0 {
+			return suspect
+		}
+	}
+	if t.slownessByNodeID[nodeID].isSlow() {
+		return slow
+	}
+	return healthy
+}
+
+// considerServer returns the slowness of a server that an operation could use, and decays it.
+func (t *tracker) considerServer(nodeID uint32) float64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	average := t.slownessByNodeID[nodeID]
+	average.value *= slownessDecayFactor
+	t.slownessByNodeID[nodeID] = average
+	return average.getValue(time.Now())
 }

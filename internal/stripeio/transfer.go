@@ -32,6 +32,7 @@ type Transfer struct {
 	router        *routing.Router
 	pickers       atomic.Pointer[pickers]
 	reads, writes tracker
+	copyCounts    copyCounts
 	reportLimiter *rate.Limiter
 }
 
@@ -39,6 +40,7 @@ type Transfer struct {
 type pickers struct {
 	view              *clustermap.View
 	primary, fallback *placement.Picker
+	caches            placement.CacheRing
 }
 
 // New returns a Transfer that uses router's connections and map.
@@ -46,8 +48,8 @@ func New(router *routing.Router) *Transfer {
 	return &Transfer{
 		Timeout:       DefaultTimeout,
 		router:        router,
-		reads:         tracker{minHedgeDelay: minReadHedgeDelay},
-		writes:        tracker{minHedgeDelay: minWriteHedgeDelay},
+		reads:         newTracker(minReadHedgeDelay),
+		writes:        newTracker(minWriteHedgeDelay),
 		reportLimiter: rate.NewLimiter(reportsPerSecond, reportsPerSecond),
 	}
 }
@@ -55,7 +57,7 @@ func New(router *routing.Router) *Transfer {
 func (t *Transfer) getPickers() *pickers {
 	view, cached := t.router.View(), t.pickers.Load()
 	if cached == nil || cached.view != view {
-		cached = &pickers{view, placement.NewPicker(view), placement.NewFallbackPicker(view)}
+		cached = &pickers{view, placement.NewPicker(view), placement.NewFallbackPicker(view), placement.NewCacheRing(view)}
 		t.pickers.Store(cached)
 	}
 	return cached
@@ -66,21 +68,27 @@ type health int
 
 const (
 	healthy health = iota
-	// suspect: the disk or its server failed or lost a hedge a moment ago.
+	// slow: several recent requests took far longer on this server than on the others.
+	slow
+	// suspect: the disk or its server failed a moment ago.
 	suspect
 	down
 )
 
 func (t *Transfer) getHealth(view *clustermap.View, tracker *tracker, diskID uint32) health {
 	disk := view.Disk(diskID)
-	node := view.Node(disk.GetNodeId())
-	switch {
-	case node == nil || node.IsDown || disk.IsOffline || disk.State == protocol.State_STATE_LOST || !t.router.Pool().IsResponsive(node.Address):
+	if disk == nil || disk.IsOffline || disk.State == protocol.State_STATE_LOST {
 		return down
-	case tracker.isSuspect(node.Id, diskID):
-		return suspect
 	}
-	return healthy
+	return t.getServerHealth(tracker, view.Node(disk.NodeId), diskID)
+}
+
+// getServerHealth ignores the map's record of the disk. diskID is 0 for a read from the server's cache.
+func (t *Transfer) getServerHealth(tracker *tracker, node *protocol.Node, diskID uint32) health {
+	if node == nil || node.IsDown || !t.router.Pool().IsResponsive(node.Address) {
+		return down
+	}
+	return tracker.getHealth(node.Id, diskID)
 }
 
 // isRefusal reports whether err concerns the caller's access, so that no other server would accept the request.

@@ -1,0 +1,72 @@
+package stripeio
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	latencyWindowLength = 64
+	// medianUpdateInterval is the number of samples between two computations of a full window's median.
+	medianUpdateInterval = 16
+)
+
+// latencyWindow holds the latest request latencies of one size class, over all servers.
+type latencyWindow struct {
+	samples     [latencyWindowLength]time.Duration
+	sampleCount int
+	// median is 0 before the first sample. Unlike a mean, it ignores a minority of slow servers.
+	median time.Duration
+	// lastMinimum is the lowest latency in the latest operation. It shows a general slowdown before median does.
+	lastMinimum time.Duration
+}
+
+func (w *latencyWindow) addSample(latency time.Duration) {
+	w.samples[w.sampleCount%latencyWindowLength] = max(latency, 1)
+	w.sampleCount++
+	if w.sampleCount > medianUpdateInterval && w.sampleCount%medianUpdateInterval != 0 {
+		return
+	}
+	copied := w.samples
+	sorted := copied[:min(w.sampleCount, latencyWindowLength)]
+	slices.Sort(sorted)
+	w.median = sorted[(len(sorted)-1)/2]
+}
+
+// Slowness is the base-2 logarithm of a latency relative to that of the other servers.
+const (
+	// A request that lost against its hedge counts as maxSlownessSample, since its latency is unknown.
+	minSlownessSample, maxSlownessSample = -1.0, 4.0
+	// With this weight four lost requests in a row make a server slow, and isolated ones do not.
+	slownessSampleWeight = 1.0 / 8
+	// slownessThreshold is a factor of 3.
+	slownessThreshold = 1.58
+	// maxSlowness bounds how long a server that has recovered is avoided.
+	maxSlowness = 2.2
+	// An avoided server yields no samples, so its slowness decays: with each operation that could have
+	// used it, which dominates in a busy client, and with time, which dominates in a sparse one.
+	slownessDecayFactor = 1 - 1.0/1024
+	slownessHalfLife    = 2 * time.Minute
+)
+
+// slownessAverage is the moving average of one server's slowness.
+type slownessAverage struct {
+	value     float64
+	updatedAt time.Time
+}
+
+func (a slownessAverage) getValue(now time.Time) float64 {
+	return a.value * math.Exp2(-float64(now.Sub(a.updatedAt))/float64(slownessHalfLife))
+}
+
+func (a slownessAverage) isSlow() bool {
+	return a.value > slownessThreshold && a.getValue(time.Now()) > slownessThreshold
+}
+
+func (a slownessAverage) addSample(sample float64, now time.Time) slownessAverage {
+	sample = min(max(sample, minSlownessSample), maxSlownessSample)
+	value := a.getValue(now)
+	value += (sample - value) * slownessSampleWeight
+	return slownessAverage{value: min(value, maxSlowness), updatedAt: now}
+}

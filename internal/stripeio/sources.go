@@ -1,0 +1,126 @@
+package stripeio
+
+import (
+	"cmp"
+	"hash/maphash"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Limits of reads from the caches of storage servers. journal/hot-objects.md gives the reasons.
+const (
+	// MaxCopyCount bounds the servers over which the reads of one fragment are spread. It is also a bit mask.
+	MaxCopyCount = 1<<6 - 1
+	// MaxCachedBlockCount bounds one read from a cache.
+	MaxCachedBlockCount = 16
+)
+
+var extentHashSeed = maphash.MakeSeed()
+
+// copyCounts is a direct-mapped table of the extents that servers have reported as hot.
+// An element holds the extent's hash, with its copy count in the bits of MaxCopyCount.
+type copyCounts [1024]atomic.Uint64
+
+func (c *copyCounts) getCount(extentHash uint64) int {
+	element := c[extentHash%uint64(len(c))].Load()
+	if element&^MaxCopyCount != extentHash&^MaxCopyCount {
+		return 1
+	}
+	return int(element & MaxCopyCount)
+}
+
+// setCount requires a copyCount from 1 to MaxCopyCount. A cold extent displaces no other.
+func (c *copyCounts) setCount(extentHash uint64, copyCount int) {
+	if c.getCount(extentHash) != copyCount {
+		c[extentHash%uint64(len(c))].Store(extentHash&^MaxCopyCount | uint64(copyCount))
+	}
+}
+
+func (r *reading) hashExtent() uint64 {
+	extent := [...]uint64{r.stripe.Checksums[0], uint64(r.required), uint64(r.firstBlock), uint64(r.blockCount)}
+	return maphash.Comparable(extentHashSeed, extent)
+}
+
+func (r *reading) enableSpreading() {
+	r.isSpread = true
+	r.caches = r.transfer.getPickers().caches
+	cacheCount := r.caches.CountCaches(r.stripe)
+	if cacheCount > 0 && r.blockCount <= MaxCachedBlockCount {
+		r.copyCount = min(r.transfer.copyCounts.getCount(r.hashExtent()), cacheCount+1)
+	}
+}
+
+// recordCopyCount applies the copy count of a reply to the rest of this read, and to later reads of the extent.
+func (r *reading) recordCopyCount(reportedCount uint32) {
+	if r.copyCount == 0 {
+		return
+	}
+	copyCount := int(min(max(reportedCount, 1), MaxCopyCount))
+	r.transfer.copyCounts.setCount(r.hashExtent(), copyCount)
+	r.copyCount = min(max(r.copyCount, copyCount), r.caches.CountCaches(r.stripe)+1)
+}
+
+// source is a server from which a fragment can be requested.
+type source struct {
+	fragmentIndex int
+	// cacheNode is nil for the fragment's own disk.
+	cacheNode *protocol.Node
+	health    health
+	// cost orders sources of equal health.
+	cost float64
+}
+
+// appendSources fills an empty slice with one source for each of candidates, the best one first.
+//
+// If the read needs k fragments anyway, any k cost the same requests, so it prefers fast servers and otherwise picks
+// at random. A bulk read does that only if it is hot, since decoding costs CPU time in proportion to its size.
+func (r *reading) appendSources(sources []source, candidates fragmentSet) []source {
+	needsAllData := r.required.getCount() == int(r.stripe.DataFragmentCount)
+	acceptsParity := r.isSpread && needsAllData && (r.stripe.Size <= bulkBytes || r.copyCount > 1)
+	for index, diskID := range r.stripe.DiskIds {
+		if !candidates.has(index) {
+			continue
+		}
+		added := r.chooseSource(index)
+		nodeID := cmp.Or(added.cacheNode.GetId(), r.view.Disk(diskID).GetNodeId())
+		switch {
+		case acceptsParity:
+			added.cost += r.tracker.considerServer(nodeID)
+		case !r.required.has(index):
+			added.cost++
+		case added.health == slow:
+			r.tracker.considerServer(nodeID)
+		}
+		sources = append(sources, added)
+	}
+	slices.SortFunc(sources, func(a, b source) int {
+		return cmp.Or(cmp.Compare(a.health, b.health), cmp.Compare(a.cost, b.cost))
+	})
+	return sources
+}
+
+// chooseSource picks one of a fragment's copies at random, with a random cost below 1.
+func (r *reading) chooseSource(fragmentIndex int) source {
+	chosen := source{
+		fragmentIndex: fragmentIndex,
+		health:        r.transfer.getHealth(r.view, r.tracker, r.stripe.DiskIds[fragmentIndex]),
+		cost:          rand.Float64(),
+	}
+	// A cache could not be filled from a failed disk.
+	if r.copyCount <= 1 || chosen.health >= suspect {
+		return chosen
+	}
+	if !r.redirected.has(fragmentIndex) && rand.N(r.copyCount) == 0 {
+		return chosen
+	}
+	cacheNode := r.caches.GetCache(r.stripe, fragmentIndex, rand.N(r.copyCount-1))
+	cacheHealth := r.transfer.getServerHealth(r.tracker, cacheNode, 0)
+	if cacheHealth < suspect {
+		chosen.cacheNode = cacheNode
+		chosen.health = cacheHealth
+	}
+	return chosen
+}
