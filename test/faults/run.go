@@ -101,6 +101,9 @@ func (r *run) waitUntilHealthy(operate func(*admin.Status)) bool {
 			return fmt.Errorf("%d groups are under-replicated, %d nodes are down, %d disks are offline and %d are draining",
 				status.UnderReplicatedShardCount, status.DownNodeCount, status.Capacity.OfflineDiskCount, status.Repair.DrainingDiskCount)
 		}
+		if len(status.Divergences) > 0 {
+			r.workload.AddViolation(history.Contract, "status reports diverged replicas: %+v", status.Divergences)
+		}
 		for _, reported := range status.Nodes {
 			if reported.State != "active" {
 				return fmt.Errorf("node %s is %s", reported.Name, reported.State)
