@@ -18,6 +18,10 @@ const (
 	deleteRetryInterval  = 3 * time.Second
 	// deleteBatchFragments leaves room for a queue row, which ReadDeleteQueue never splits.
 	deleteBatchFragments = protocol.MaxBatchFragments / 2
+	// Each request costs its disk an fsync, so deletes are collected for a period: 20 s at the default timers.
+	deletePeriodsPerTimer = 15
+	maxDeletePeriod       = 20 * time.Second
+	deleteOffsetCount     = 31
 )
 
 // deleteProgress holds, for one shard, what the disks have deleted and the log does not yet record.
@@ -60,9 +64,35 @@ func (s *Server) acknowledgeDeletes(state *shardState) {
 	}
 }
 
-// startDeletes starts to drain the queues of the phase's disks, each disk on its own goroutine.
+// deleteSchedule limits the delete requests to one per disk and period. It belongs to runMaintenance.
+type deleteSchedule struct {
+	startTime time.Time
+	// dueTimes maps a disk ID to the start of the period after its last request.
+	dueTimes map[uint32]time.Time
+}
+
+func newDeleteSchedule() *deleteSchedule {
+	return &deleteSchedule{startTime: time.Now(), dueTimes: map[uint32]time.Time{}}
+}
+
+// admitRequest reports whether a disk with fragmentCount queued deletes gets them now. A full batch does not wait,
+// nor does a disk that is being drained or is short of space.
+func (d *deleteSchedule) admitRequest(settings *protocol.Settings, disk *protocol.Disk, fragmentCount uint64) bool {
+	isUrgent := disk.State != protocol.State_STATE_ACTIVE || disk.FreeBytes < disk.CapacityBytes/10
+	now := time.Now()
+	if now.Before(d.dueTimes[disk.Id]) && fragmentCount < deleteBatchFragments && !isUrgent {
+		return false
+	}
+	period := min(getShortestTimer(settings)/deletePeriodsPerTimer, maxDeletePeriod)
+	// The disks' periods start at different times, so that neither requests nor acknowledgements come in bursts.
+	offset := period * time.Duration(disk.Id%deleteOffsetCount) / deleteOffsetCount
+	d.dueTimes[disk.Id] = now.Add(period - (now.Sub(d.startTime)+offset)%period)
+	return true
+}
+
+// startDeletes starts to drain the queues of the phase's disks that are due, each disk on its own goroutine.
 // A queued fragment is dead for good, so no confirmation of leadership is needed.
-func (s *Server) startDeletes(view *clustermap.View, phase, phaseCount int) {
+func (s *Server) startDeletes(view *clustermap.View, schedule *deleteSchedule, phase, phaseCount int) {
 	var candidates []*shardState
 	for _, state := range s.shards {
 		// A lost entry may have committed an upload that the recovered shard has since aborted.
@@ -74,13 +104,18 @@ func (s *Server) startDeletes(view *clustermap.View, phase, phaseCount int) {
 	for index := phase; index < len(view.Disks()) && len(candidates) > 0; index += phaseCount {
 		disk := view.Disks()[index]
 		var states []*shardState
+		var fragmentCount uint64
 		for _, state := range candidates {
-			if _, exists := state.machine.Load().GetStats().DeleteQueues[disk.Id]; exists {
+			if queue, exists := state.machine.Load().GetStats().DeleteQueues[disk.Id]; exists {
 				states = append(states, state)
+				fragmentCount += queue.FragmentCount
 			}
 		}
 		address := view.Node(disk.NodeId).GetAddress()
 		if len(states) == 0 || disk.State == protocol.State_STATE_REMOVED || !s.options.Router.Pool().IsResponsive(address) {
+			continue
+		}
+		if !schedule.admitRequest(view.Settings(), disk, fragmentCount) {
 			continue
 		}
 		if _, isBusy := s.deletingDiskIDs.LoadOrStore(disk.Id, nil); !isBusy {
