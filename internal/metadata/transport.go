@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 
+	"github.com/curlew-genomics/cpstore/internal/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -17,7 +18,7 @@ type raftTransport struct {
 
 func (t raftTransport) Send(nodeID uint32, batch []byte) {
 	if node := t.router.View().Node(nodeID); node != nil {
-		t.pool.Send(node.Address, rpc.Request{Method: protocol.Method_RAFT_MESSAGES, Payload: [][]byte{batch}})
+		t.pool.SendPaced(node.Address, protocol.Method_RAFT_MESSAGES, batch)
 	}
 }
 
@@ -36,8 +37,14 @@ func (t raftTransport) SendSnapshotChunk(ctx context.Context, nodeID uint32, chu
 	return err
 }
 
-func (s *Server) handleRaftMessages(call *rpc.Call, _ *protocol.Empty) {
-	sendReply(call, nil, s.host.Receive(call.Payload().Bytes))
+func (s *Server) handleRaftMessages(call *rpc.Call, probe *protocol.RoundTripProbe) {
+	batch := call.Payload().Bytes
+	err := s.host.Receive(batch)
+	if err == nil && probe.ClockNs != 0 {
+		address := s.options.Router.View().Node(multiraft.GetSenderID(batch)).GetAddress()
+		s.transport.pool.ReceiveProbe(address, probe)
+	}
+	sendReply(call, nil, err)
 }
 
 func (s *Server) handleRaftSnapshot(_ context.Context, call *rpc.Call, _ *protocol.Empty) (rpc.Message, error) {

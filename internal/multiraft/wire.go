@@ -70,10 +70,13 @@ func parseBatch(batch []byte) (header batchHeader, body []byte, err error) {
 		return header, nil, newBatchError("checksum mismatch")
 	}
 	return batchHeader{
-		kind: batch[5], flags: batch[6], nodeID: binary.LittleEndian.Uint32(batch[7:]), storeID: binary.LittleEndian.Uint64(batch[11:]),
+		kind: batch[5], flags: batch[6], nodeID: GetSenderID(batch), storeID: binary.LittleEndian.Uint64(batch[11:]),
 		incarnation: binary.LittleEndian.Uint64(batch[19:]), syncCount: binary.LittleEndian.Uint64(batch[27:]), toNodeID: binary.LittleEndian.Uint32(batch[35:]),
 	}, batch[batchHeaderBytes:], nil
 }
+
+// GetSenderID returns the node ID of the sender of a batch that Host.Receive has accepted.
+func GetSenderID(batch []byte) uint32 { return binary.LittleEndian.Uint32(batch[7:]) }
 
 // appendMessage encodes message with commitIndex in place of its own.
 func appendMessage(batch []byte, groupID uint32, message *raftpb.Message, commitIndex uint64) []byte {

@@ -1406,6 +1406,61 @@ func (x *GetRequestRateResponse) GetRequestsPerSecond() uint32 {
 	return 0
 }
 
+// RoundTripProbe accompanies a few of the Raft batches. It is empty on the others, and on all those of v0.1.0.
+type RoundTripProbe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's monotonic clock.
+	ClockNs int64 `protobuf:"varint,1,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
+	// The last clock_ns that the sender received from this peer, plus the time since then; 0 if there was none.
+	EchoNs        int64 `protobuf:"varint,2,opt,name=echo_ns,json=echoNs,proto3" json:"echo_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoundTripProbe) Reset() {
+	*x = RoundTripProbe{}
+	mi := &file_metadata_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoundTripProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoundTripProbe) ProtoMessage() {}
+
+func (x *RoundTripProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_metadata_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoundTripProbe.ProtoReflect.Descriptor instead.
+func (*RoundTripProbe) Descriptor() ([]byte, []int) {
+	return file_metadata_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RoundTripProbe) GetClockNs() int64 {
+	if x != nil {
+		return x.ClockNs
+	}
+	return 0
+}
+
+func (x *RoundTripProbe) GetEchoNs() int64 {
+	if x != nil {
+		return x.EchoNs
+	}
+	return 0
+}
+
 var File_metadata_proto protoreflect.FileDescriptor
 
 const file_metadata_proto_rawDesc = "" +
@@ -1498,7 +1553,10 @@ const file_metadata_proto_rawDesc = "" +
 	"\x15GetRequestRateRequest\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\"H\n" +
 	"\x16GetRequestRateResponse\x12.\n" +
-	"\x13requests_per_second\x18\x01 \x01(\rR\x11requestsPerSecond*T\n" +
+	"\x13requests_per_second\x18\x01 \x01(\rR\x11requestsPerSecond\"D\n" +
+	"\x0eRoundTripProbe\x12\x19\n" +
+	"\bclock_ns\x18\x01 \x01(\x03R\aclockNs\x12\x17\n" +
+	"\aecho_ns\x18\x02 \x01(\x03R\x06echoNs*T\n" +
 	"\aVerdict\x12\x13\n" +
 	"\x0fVERDICT_PENDING\x10\x00\x12\x10\n" +
 	"\fVERDICT_KEEP\x10\x01\x12\x10\n" +
@@ -1518,7 +1576,7 @@ func file_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_metadata_proto_goTypes = []any{
 	(Verdict)(0),                    // 0: cpstore.Verdict
 	(*ProposeRequest)(nil),          // 1: cpstore.ProposeRequest
@@ -1543,34 +1601,35 @@ var file_metadata_proto_goTypes = []any{
 	(*LookupResult)(nil),            // 20: cpstore.LookupResult
 	(*GetRequestRateRequest)(nil),   // 21: cpstore.GetRequestRateRequest
 	(*GetRequestRateResponse)(nil),  // 22: cpstore.GetRequestRateResponse
-	(*Command)(nil),                 // 23: cpstore.Command
-	(*Object)(nil),                  // 24: cpstore.Object
-	(*Upload)(nil),                  // 25: cpstore.Upload
-	(*Part)(nil),                    // 26: cpstore.Part
-	(*Write)(nil),                   // 27: cpstore.Write
-	(*Stripe)(nil),                  // 28: cpstore.Stripe
-	(*LookupRequest)(nil),           // 29: cpstore.LookupRequest
-	(*LookupResponse)(nil),          // 30: cpstore.LookupResponse
-	(*Error)(nil),                   // 31: cpstore.Error
+	(*RoundTripProbe)(nil),          // 23: cpstore.RoundTripProbe
+	(*Command)(nil),                 // 24: cpstore.Command
+	(*Object)(nil),                  // 25: cpstore.Object
+	(*Upload)(nil),                  // 26: cpstore.Upload
+	(*Part)(nil),                    // 27: cpstore.Part
+	(*Write)(nil),                   // 28: cpstore.Write
+	(*Stripe)(nil),                  // 29: cpstore.Stripe
+	(*LookupRequest)(nil),           // 30: cpstore.LookupRequest
+	(*LookupResponse)(nil),          // 31: cpstore.LookupResponse
+	(*Error)(nil),                   // 32: cpstore.Error
 }
 var file_metadata_proto_depIdxs = []int32{
-	23, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
+	24, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
 	2,  // 1: cpstore.CopyReadSessionsRequest.sessions:type_name -> cpstore.ReadSession
-	24, // 2: cpstore.ListEntry.object:type_name -> cpstore.Object
+	25, // 2: cpstore.ListEntry.object:type_name -> cpstore.Object
 	6,  // 3: cpstore.ListObjectsResponse.entries:type_name -> cpstore.ListEntry
 	4,  // 4: cpstore.ListObjectsResponse.redirects:type_name -> cpstore.Redirect
-	25, // 5: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
+	26, // 5: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
 	4,  // 6: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
-	25, // 7: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
-	26, // 8: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
-	27, // 9: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
+	26, // 7: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
+	27, // 8: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
+	28, // 9: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
 	4,  // 10: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
-	28, // 11: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
+	29, // 11: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
 	18, // 12: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
-	29, // 13: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
+	30, // 13: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
 	20, // 14: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
-	30, // 15: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
-	31, // 16: cpstore.LookupResult.error:type_name -> cpstore.Error
+	31, // 15: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
+	32, // 16: cpstore.LookupResult.error:type_name -> cpstore.Error
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
@@ -1592,7 +1651,7 @@ func file_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metadata_proto_rawDesc), len(file_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,6 +31,7 @@ type peer struct {
 	connections [1 + maxBulkConnections]atomic.Pointer[clientConnection]
 	// isDown means that the last dial failed or the last connection timed out.
 	isDown atomic.Bool
+	pacer  pacer
 
 	mutex          sync.Mutex
 	dialError      error
