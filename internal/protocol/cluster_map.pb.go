@@ -449,7 +449,9 @@ type Node struct {
 	// A shard may still have stripes that this change made violate the placement rule.
 	IsRelabeling bool `protobuf:"varint,14,opt,name=is_relabeling,json=isRelabeling,proto3" json:"is_relabeling,omitempty"`
 	// The operator declared in a recovery that this server no longer exists, so it is no witness until it registers.
-	IsRetired     bool `protobuf:"varint,15,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
+	IsRetired bool `protobuf:"varint,15,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
+	// Metadata servers: it has been far slower than the others, so it leads only groups that no other replica can.
+	IsSlow        bool `protobuf:"varint,20,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -585,6 +587,13 @@ func (x *Node) GetIsRelabeling() bool {
 func (x *Node) GetIsRetired() bool {
 	if x != nil {
 		return x.IsRetired
+	}
+	return false
+}
+
+func (x *Node) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
 	}
 	return false
 }
@@ -736,9 +745,11 @@ type Group struct {
 	Replicas              []*Replica             `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	PreferredLeaderNodeId uint32                 `protobuf:"varint,4,opt,name=preferred_leader_node_id,json=preferredLeaderNodeId,proto3" json:"preferred_leader_node_id,omitempty"`
 	// Unset if the group has never been recovered.
-	Recovery      *Recovery `protobuf:"bytes,5,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Recovery *Recovery `protobuf:"bytes,5,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// Control group only: the requests per second, by shard ID, for which the leaders are placed. It may be empty.
+	ShardRequestRates []uint32 `protobuf:"varint,10,rep,packed,name=shard_request_rates,json=shardRequestRates,proto3" json:"shard_request_rates,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -802,6 +813,13 @@ func (x *Group) GetPreferredLeaderNodeId() uint32 {
 func (x *Group) GetRecovery() *Recovery {
 	if x != nil {
 		return x.Recovery
+	}
+	return nil
+}
+
+func (x *Group) GetShardRequestRates() []uint32 {
+	if x != nil {
+		return x.ShardRequestRates
 	}
 	return nil
 }
@@ -1378,7 +1396,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x12min_fragment_bytes\x18\r \x01(\rR\x10minFragmentBytes\x125\n" +
 	"\x17repair_bytes_per_second\x18\x0e \x01(\x04R\x14repairBytesPerSecond\x123\n" +
 	"\x16scrub_bytes_per_second\x18\x0f \x01(\x04R\x13scrubBytesPerSecond\x12\x1a\n" +
-	"\brevision\x18\x10 \x01(\rR\brevision\"\xa5\x03\n" +
+	"\brevision\x18\x10 \x01(\rR\brevision\"\xbe\x03\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -1396,7 +1414,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\rrelabel_epoch\x18\r \x01(\x04R\frelabelEpoch\x12#\n" +
 	"\ris_relabeling\x18\x0e \x01(\bR\fisRelabeling\x12\x1d\n" +
 	"\n" +
-	"is_retired\x18\x0f \x01(\bR\tisRetired\"\xe2\x02\n" +
+	"is_retired\x18\x0f \x01(\bR\tisRetired\x12\x17\n" +
+	"\ais_slow\x18\x14 \x01(\bR\x06isSlow\"\xe2\x02\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x17\n" +
@@ -1414,13 +1433,15 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\n" +
 	"open_count\x18\v \x01(\x04R\topenCount\x12\x1f\n" +
 	"\vis_replaced\x18\f \x01(\bR\n" +
-	"isReplaced\"\xc3\x01\n" +
+	"isReplaced\"\xf3\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12,\n" +
 	"\breplicas\x18\x03 \x03(\v2\x10.cpstore.ReplicaR\breplicas\x127\n" +
 	"\x18preferred_leader_node_id\x18\x04 \x01(\rR\x15preferredLeaderNodeId\x12-\n" +
-	"\brecovery\x18\x05 \x01(\v2\x11.cpstore.RecoveryR\brecovery\"k\n" +
+	"\brecovery\x18\x05 \x01(\v2\x11.cpstore.RecoveryR\brecovery\x12.\n" +
+	"\x13shard_request_rates\x18\n" +
+	" \x03(\rR\x11shardRequestRates\"k\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12&\n" +
 	"\x0fhorizon_unix_ms\x18\x02 \x01(\x03R\rhorizonUnixMs\x12!\n" +

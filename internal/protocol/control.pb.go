@@ -275,10 +275,12 @@ type HeartbeatRequest struct {
 	// Repeats Node.revision, which a control leader of revision 0 drops from a registration.
 	Revision uint32 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The machine's own wall clock. v0.1.0 sends 0.
-	ClockUnixMs   int64         `protobuf:"varint,10,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
-	Divergences   []*Divergence `protobuf:"bytes,11,rep,name=divergences,proto3" json:"divergences,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockUnixMs int64         `protobuf:"varint,10,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
+	Divergences []*Divergence `protobuf:"bytes,11,rep,name=divergences,proto3" json:"divergences,omitempty"`
+	// Metadata servers: the recent duration of a log write, plus the round-trip time to the nearest Raft peer.
+	ReplicationDelayUs uint64 `protobuf:"varint,20,opt,name=replication_delay_us,json=replicationDelayUs,proto3" json:"replication_delay_us,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -365,6 +367,13 @@ func (x *HeartbeatRequest) GetDivergences() []*Divergence {
 		return x.Divergences
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetReplicationDelayUs() uint64 {
+	if x != nil {
+		return x.ReplicationDelayUs
+	}
+	return 0
 }
 
 // Divergence reports that the node's replica of a group has other state than the replica on another node.
@@ -616,8 +625,10 @@ type GroupReport struct {
 	ObjectBytes        uint64        `protobuf:"varint,7,opt,name=object_bytes,json=objectBytes,proto3" json:"object_bytes,omitempty"`
 	QueuedDeleteCount  uint64        `protobuf:"varint,8,opt,name=queued_delete_count,json=queuedDeleteCount,proto3" json:"queued_delete_count,omitempty"`
 	Repair             *RepairReport `protobuf:"bytes,9,opt,name=repair,proto3" json:"repair,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Counts the shard's log entries and lookups. Only differences within one term have a meaning.
+	RequestCount  uint64 `protobuf:"varint,20,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -711,6 +722,13 @@ func (x *GroupReport) GetRepair() *RepairReport {
 		return x.Repair
 	}
 	return nil
+}
+
+func (x *GroupReport) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
 }
 
 // Activity holds a metadata server's counters since its process started.
@@ -1669,7 +1687,7 @@ const file_control_proto_rawDesc = "" +
 	"\bstart_id\x18\x04 \x01(\x06R\astartId\"<\n" +
 	"\tSyncCount\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xdd\x02\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x8f\x03\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12)\n" +
 	"\x05disks\x18\x02 \x03(\v2\x13.cpstore.DiskReportR\x05disks\x12,\n" +
@@ -1680,7 +1698,8 @@ const file_control_proto_rawDesc = "" +
 	"\brevision\x18\x06 \x01(\rR\brevision\x12\"\n" +
 	"\rclock_unix_ms\x18\n" +
 	" \x01(\x03R\vclockUnixMs\x125\n" +
-	"\vdivergences\x18\v \x03(\v2\x13.cpstore.DivergenceR\vdivergences\"K\n" +
+	"\vdivergences\x18\v \x03(\v2\x13.cpstore.DivergenceR\vdivergences\x120\n" +
+	"\x14replication_delay_us\x18\x14 \x01(\x04R\x12replicationDelayUs\"K\n" +
 	"\n" +
 	"Divergence\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\"\n" +
@@ -1704,7 +1723,7 @@ const file_control_proto_rawDesc = "" +
 	"\x19oldest_unconfirmed_age_ms\x18\b \x01(\x04R\x16oldestUnconfirmedAgeMs\x12'\n" +
 	"\x0freclaimed_bytes\x18\t \x01(\x04R\x0ereclaimedBytes\x12+\n" +
 	"\x11unreclaimed_bytes\x18\n" +
-	" \x01(\x04R\x10unreclaimedBytes\"\xdf\x02\n" +
+	" \x01(\x04R\x10unreclaimedBytes\"\x84\x03\n" +
 	"\vGroupReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
@@ -1715,7 +1734,8 @@ const file_control_proto_rawDesc = "" +
 	"\fobject_count\x18\x06 \x01(\x04R\vobjectCount\x12!\n" +
 	"\fobject_bytes\x18\a \x01(\x04R\vobjectBytes\x12.\n" +
 	"\x13queued_delete_count\x18\b \x01(\x04R\x11queuedDeleteCount\x12-\n" +
-	"\x06repair\x18\t \x01(\v2\x15.cpstore.RepairReportR\x06repair\"\xb8\x01\n" +
+	"\x06repair\x18\t \x01(\v2\x15.cpstore.RepairReportR\x06repair\x12#\n" +
+	"\rrequest_count\x18\x14 \x01(\x04R\frequestCount\"\xb8\x01\n" +
 	"\bActivity\x12!\n" +
 	"\fcommit_count\x18\x01 \x01(\x04R\vcommitCount\x12!\n" +
 	"\flookup_count\x18\x02 \x01(\x04R\vlookupCount\x122\n" +

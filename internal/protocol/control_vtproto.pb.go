@@ -116,6 +116,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.Activity = m.Activity.CloneVT()
 	r.Revision = m.Revision
 	r.ClockUnixMs = m.ClockUnixMs
+	r.ReplicationDelayUs = m.ReplicationDelayUs
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -229,6 +230,7 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.ObjectBytes = m.ObjectBytes
 	r.QueuedDeleteCount = m.QueuedDeleteCount
 	r.Repair = m.Repair.CloneVT()
+	r.RequestCount = m.RequestCount
 	if rhs := m.ReplicaIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -768,6 +770,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 			}
 		}
 	}
+	if this.ReplicationDelayUs != that.ReplicationDelayUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -928,6 +933,9 @@ func (this *GroupReport) EqualVT(that *GroupReport) bool {
 		return false
 	}
 	if !this.Repair.EqualVT(that.Repair) {
+		return false
+	}
+	if this.RequestCount != that.RequestCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1651,6 +1659,13 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplicationDelayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicationDelayUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Divergences) > 0 {
 		for iNdEx := len(m.Divergences) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Divergences[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1942,6 +1957,13 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Repair != nil {
 		size, err := m.Repair.MarshalToSizedBufferVT(dAtA[:i])
@@ -3003,6 +3025,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ReplicationDelayUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicationDelayUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3127,6 +3152,9 @@ func (m *GroupReport) SizeVT() (n int) {
 	if m.Repair != nil {
 		l = m.Repair.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RequestCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4183,6 +4211,25 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicationDelayUs", wireType)
+			}
+			m.ReplicationDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicationDelayUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5003,6 +5050,25 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestCount", wireType)
+			}
+			m.RequestCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
