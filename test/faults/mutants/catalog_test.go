@@ -181,7 +181,7 @@ var mutants = []mutant{
 		name:             "commit-index-in-appends",
 		faultKinds:       "replica-move",
 		simulatedFlags:   []string{"-duration=0s", "-shards=48"},
-		processFlags:     []string{"--duration=0s", "--shards=96", "--workers=4"},
+		processFlags:     []string{"--duration=0s", "--shards=128", "--workers=2"},
 		maxSeedCount:     30,
 		expectedPromises: []history.Promise{history.Durability, history.Linearizability},
 		substitutions: []substitution{
