@@ -65,7 +65,7 @@ func (m *storeModel) delete(t *rapid.T) {
 
 func (m *storeModel) confirmFragments(t *rapid.T) {
 	for _, number := range numbersGenerator.Draw(t, "numbers") {
-		require.NoError(t, m.store.Confirm([]protocol.FragmentID{newID(number)}))
+		require.NoError(t, m.store.Confirm([]protocol.FragmentID{newID(number)}, m.store.GetUptime()+1))
 		if m.sizes[number] != 0 {
 			m.isConfirmed[newID(number)] = true
 		}

@@ -48,7 +48,7 @@ func TestSmallHolesCountAsReclaimedOnlyAfterRewrite(t *testing.T) {
 		writeEach(t, store, fragments...)
 		initialBytes := getSegmentBytes(memory)
 		dead, live := splitFragments(fragments, 10)
-		require.NoError(t, store.Confirm(listIDs(live[1:]...)))
+		require.NoError(t, store.Confirm(listIDs(live[1:]...), store.GetUptime()+1))
 		require.NoError(t, store.Delete(listIDs(dead...)))
 		time.Sleep(time.Minute)
 		require.Equal(t, initialBytes, getSegmentBytes(memory))

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"slices"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -11,11 +10,7 @@ import (
 // fragments in a table of their own, so listing them reads no segment and does not depend on the store's size.
 // Invariant: every unconfirmed fragment has an entry.
 
-const (
-	uptimeSize = 8
-	// confirmBatchSize bounds the time for which Confirm blocks reads.
-	confirmBatchSize = 256
-)
+const uptimeSize = 8
 
 // Uptime is the time in milliseconds for which a store has been open, summed over its runs. A crash sets it back to
 // the last checkpoint, and no write time is later than that, so an age that is measured in it never exceeds the
@@ -65,36 +60,23 @@ func (s *Store) ScanUnconfirmed(cursor []byte, limit int) (fragments []Unconfirm
 }
 
 // Confirm removes fragments from the unconfirmed ones. A crash before the next checkpoint undoes it.
-func (s *Store) Confirm(ids []protocol.FragmentID) error {
-	for batch := range slices.Chunk(ids, confirmBatchSize) {
-		isConfirmed := s.index.confirmBatch(batch)
-		if !isConfirmed {
+// askedAt precedes the request for their verdicts. A fragment that was written since then stays unconfirmed: it may
+// be a duplicate write that followed the delete of the judged copy, and no shard repeats that delete.
+func (s *Store) Confirm(ids []protocol.FragmentID, askedAt Uptime) error {
+	return s.updateFragments(ids, func(id protocol.FragmentID) error { return s.index.confirmFragment(id, askedAt) })
+}
+
+// updateFragments runs update on the maintainer, so that no delete comes between its check and its change.
+func (s *Store) updateFragments(ids []protocol.FragmentID, update func(protocol.FragmentID) error) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	return s.submit(task{action: func() error {
+		if s.index.isUnconfirmedBacklogFull() {
 			return s.newBacklogError()
 		}
-	}
-	return nil
-}
-
-// confirmBatch fails while the checkpoints lag.
-func (x *index) confirmBatch(ids []protocol.FragmentID) bool {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	if len(x.recentUnconfirmed) >= maxRecentEntryCount {
-		return false
-	}
-	for _, id := range ids {
-		x.recentUnconfirmed[id] = 0
-	}
-	x.markChangedLocked()
-	return true
-}
-
-// Unconfirm undoes Confirm, and is no more durable. It ignores the fragments that are absent or already unconfirmed.
-func (s *Store) Unconfirm(ids []protocol.FragmentID) error {
-	// On the maintainer, no delete can come between the check and the change.
-	return s.submit(task{action: func() error {
 		for _, id := range ids {
-			err := s.index.unconfirmFragment(id)
+			err := update(id)
 			if err != nil {
 				return err
 			}
@@ -103,13 +85,36 @@ func (s *Store) Unconfirm(ids []protocol.FragmentID) error {
 	}})
 }
 
+func (x *index) isUnconfirmedBacklogFull() bool {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return len(x.recentUnconfirmed) >= maxRecentEntryCount
+}
+
+func (x *index) confirmFragment(id protocol.FragmentID, askedAt Uptime) error {
+	since, err := x.getUnconfirmedSince(id)
+	if (err != nil) || !since.isPresent() || (since >= askedAt) {
+		return err
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.recentUnconfirmed[id] = 0
+	x.markChangedLocked()
+	return nil
+}
+
+// Unconfirm undoes Confirm, and is no more durable. It ignores the fragments that are absent or already unconfirmed.
+func (s *Store) Unconfirm(ids []protocol.FragmentID) error {
+	return s.updateFragments(ids, s.index.unconfirmFragment)
+}
+
 func (x *index) unconfirmFragment(id protocol.FragmentID) error {
 	current, err := x.get(id)
 	if err != nil || !current.isPresent() {
 		return err
 	}
-	isUnconfirmed, err := x.isUnconfirmed(id)
-	if err != nil || isUnconfirmed {
+	since, err := x.getUnconfirmedSince(id)
+	if err != nil || since.isPresent() {
 		return err
 	}
 	x.mutex.Lock()
@@ -119,7 +124,8 @@ func (x *index) unconfirmFragment(id protocol.FragmentID) error {
 	return nil
 }
 
-func (x *index) isUnconfirmed(id protocol.FragmentID) (bool, error) {
+// getUnconfirmedSince returns zero for a fragment that is confirmed or absent.
+func (x *index) getUnconfirmedSince(id protocol.FragmentID) (Uptime, error) {
 	x.mutex.RLock()
 	since, isKnown := x.recentUnconfirmed[id]
 	if !isKnown {
@@ -127,10 +133,10 @@ func (x *index) isUnconfirmed(id protocol.FragmentID) (bool, error) {
 	}
 	x.mutex.RUnlock()
 	if isKnown {
-		return since.isPresent(), nil
+		return since, nil
 	}
-	_, exists, err := readRow(x.database, unconfirmedKeyPrefix, id, parseUptime)
-	return exists, err
+	since, _, err := readRow(x.database, unconfirmedKeyPrefix, id, parseUptime)
+	return since, err
 }
 
 // upgradeVersion builds the unconfirmed table of a version 0 index from its ConfirmedPosition, in one sequential

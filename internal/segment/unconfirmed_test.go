@@ -24,13 +24,13 @@ func TestIndexUpgradeDerivesUnconfirmedFragmentsFromPosition(t *testing.T) {
 		store.UpdateProgress(func(progress *Progress) { progress.ConfirmedPosition = position })
 		writeEach(t, store, fragments[5:]...)
 		// Version 0 does not maintain the table, so after a downgrade each of its rows may be wrong.
-		require.NoError(t, store.Confirm(listIDs(fragments[5:]...)))
+		require.NoError(t, store.Confirm(listIDs(fragments[5:]...), store.GetUptime()+1))
 		closeWithIndexVersion(t, store, 0)
 
 		upgraded := openTestStore(t, memory)
 		defer upgraded.Close()
 		require.Equal(t, listIDs(fragments[5:]...), listUnconfirmedIDs(t, upgraded))
-		require.NoError(t, upgraded.Confirm(listIDs(fragments[5])))
+		require.NoError(t, upgraded.Confirm(listIDs(fragments[5]), upgraded.GetUptime()+1))
 		require.NoError(t, upgraded.Close())
 
 		reopened := openTestStore(t, memory)

@@ -82,6 +82,7 @@ func (r *round) settleFragments(ctx context.Context, ids, expiredIDs []protocol.
 // applyVerdicts asks about fragments, deletes those with a DEAD verdict and confirms those with a KEEP verdict.
 // Any other verdict, like a missing one, changes nothing.
 func (r *round) applyVerdicts(ctx context.Context, ids []protocol.FragmentID) (verdictMap, error) {
+	askedAt := r.store.GetUptime()
 	verdicts := r.askShards(ctx, ids)
 	for batch := range slices.Chunk(verdicts.selectIDs(ids, protocol.Verdict_VERDICT_DEAD), protocol.MaxBatchFragments) {
 		err := r.store.Delete(batch)
@@ -89,7 +90,8 @@ func (r *round) applyVerdicts(ctx context.Context, ids []protocol.FragmentID) (v
 			return nil, err
 		}
 	}
-	return verdicts, cmp.Or(r.store.Confirm(verdicts.selectIDs(ids, protocol.Verdict_VERDICT_KEEP)), ctx.Err())
+	err := r.store.Confirm(verdicts.selectIDs(ids, protocol.Verdict_VERDICT_KEEP), askedAt)
+	return verdicts, cmp.Or(err, ctx.Err())
 }
 
 func (r *round) askShards(ctx context.Context, ids []protocol.FragmentID) verdictMap {

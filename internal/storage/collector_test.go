@@ -236,3 +236,27 @@ func TestFullPassAbortsConfirmedFragmentThatIsPendingAgain(t *testing.T) {
 		n.requireAbsent(fragment)
 	})
 }
+
+// The collector applies a round's verdicts only after its unreachable shards have timed out.
+func TestDelayedKeepVerdictDoesNotConfirmLaterWrite(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		n := c.startNode("storage", 1)
+		time.Sleep(verdictDelay)
+		c.network.Isolate(metadataAddresses[1])
+		fragment := n.write(1, 0, 100)
+		n.write(1, 1, 100)
+		c.setVerdict(protocol.Verdict_VERDICT_KEEP, fragment)
+		for questionCount := 0; questionCount == 0; {
+			time.Sleep(time.Second)
+			c.inspect(func() { questionCount = c.questionCounts[fragment.id] })
+		}
+
+		c.setVerdict(protocol.Verdict_VERDICT_DEAD, fragment)
+		_, err := n.call(protocol.NodeKeyID, fragment.newDelete())
+		require.NoError(t, err)
+		_, err = n.call("writer", fragment.newWrite())
+		require.NoError(t, err, "a duplicate of the write arrives after the delete")
+		time.Sleep(stageTimeout)
+		n.requireAbsent(fragment)
+	})
+}
