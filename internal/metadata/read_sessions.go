@@ -32,6 +32,10 @@ var (
 	}
 )
 
+// errForwardedReopen makes the client repeat its lookup at the leader.
+var errForwardedReopen = protocol.Errorf(protocol.Code_UNAVAILABLE,
+	"a lookup with leader_node_id cannot change the content of a read session")
+
 // readSessions holds the read sessions of the shards that the server hosts; see package readsession.
 // Its methods do not block, except runReplication.
 type readSessions struct {
@@ -105,7 +109,20 @@ func (r *readSessions) checkLookup(request *protocol.LookupRequest, object *prot
 	}
 	session := r.newSession(request.ReaderId, objectName{request.BucketId, request.Key}, object)
 	session.IsHighPriority = rule != openRule || object.Size > maxSmallObjectBytes
+	if rule == openRule && request.LeaderNodeId != 0 {
+		return r.openOnRoute(session)
+	}
 	return r.updateSession(session, rule)
+}
+
+// openOnRoute opens a session for a lookup that was sent to a forwarder, but never changes its content. The client may
+// have abandoned that request, opened an earlier version at the leader, and still be reading that version.
+func (r *readSessions) openOnRoute(session readsession.Session) error {
+	err := r.updateSession(session, readsession.Rule{MayCreate: true})
+	if err != nil {
+		return errForwardedReopen
+	}
+	return nil
 }
 
 // recordListing opens the listed keys, since a tool that takes sizes from a listing sends no HEAD.

@@ -14,6 +14,7 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/admin"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/readsession"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/simcluster"
@@ -286,5 +287,33 @@ func TestForwardedLookupsKeepGrantsAndSessions(t *testing.T) {
 		lookup.WaitMs = 1000
 		_, err = f.lookUpAt(f.router, follower, lookup)
 		testutil.RequireCode(t, protocol.Code_NOT_LEADER, err)
+	})
+}
+
+// The client abandons its requests at unresponsive forwarders. They reach the leader after an overwrite.
+func TestAbandonedForwardedLookupReopensNoSession(t *testing.T) {
+	runWithFiveServers(t, 3, func(t *testing.T, f *fixture) {
+		reader := f.NewClient("reader")
+		// Each lookup takes a random path, so the repetitions cover the forwarders.
+		requireStep := func(step protocol.ReadStep, expectedError error) {
+			ctx := readsession.WithAccess(t.Context(), readsession.Access{ReaderID: 7, Step: step})
+			for range 30 {
+				_, err := reader.Stat(routing.WithRandomLookupPaths(ctx), bucketName, "key")
+				require.ErrorIs(t, err, expectedError)
+			}
+		}
+		f.putObject("key", stripedSize)
+		requireStep(protocol.ReadStep_READ_STEP_OPEN, nil)
+		for _, forwarder := range f.listOtherMetadataNodes(f.GetLeader(f.computeShardID("key"))) {
+			f.Network.Block("reader", forwarder.Config.Name)
+		}
+		requireStep(protocol.ReadStep_READ_STEP_OPEN, nil)
+
+		f.putObject("key", stripedSize)
+		f.Network.Heal()
+		time.Sleep(time.Second)
+		requireStep(protocol.ReadStep_READ_STEP_CONTINUE, client.ErrPreconditionFailed)
+		requireStep(protocol.ReadStep_READ_STEP_OPEN, nil)
+		requireStep(protocol.ReadStep_READ_STEP_CONTINUE, nil)
 	})
 }
