@@ -44,7 +44,7 @@ linters:
         engines:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism}/**"
+            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism}/**"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/shard
             - pkg: github.com/curlew-genomics/cpstore/internal/multiraft
@@ -54,7 +54,7 @@ linters:
         routing:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism,shard,readsession,multiraft,segment,rpc,erasure}/**"
+            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism,shard,readsession,multiraft,segment,rpc,erasure}/**"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/routing
             - pkg: github.com/curlew-genomics/cpstore/internal/placement
@@ -62,7 +62,7 @@ linters:
         client:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap}/**"
+            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap}/**"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/client
             - pkg: github.com/curlew-genomics/cpstore/internal/stripeio
@@ -70,7 +70,7 @@ linters:
         services:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config}/**"
+            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config}/**"
             - "**/client/*.go"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/control
@@ -81,7 +81,7 @@ linters:
         roles:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin}/**"
+            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin}/**"
             - "**/client/*.go"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/metadata
@@ -91,14 +91,14 @@ linters:
         assembly:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin,metadata,storage,s3,statuspage}/**"
+            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin,metadata,storage,s3,statuspage}/**"
             - "**/client/*.go"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/node
         commands:
           files:
             - "!$test"
-            - "**/internal/{protocol,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin,metadata,storage,s3,statuspage,node}/**"
+            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin,metadata,storage,s3,statuspage,node}/**"
             - "**/client/*.go"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/cli

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/routing"
@@ -47,6 +48,7 @@ func LoadConfig(path string) (Config, error) { return config.LoadClient(path) }
 type Client struct {
 	router    *routing.Router
 	transfer  *stripeio.Transfer
+	limiter   *admission.Limiter
 	timeout   time.Duration
 	wallClock func() time.Time
 	logger    *slog.Logger
@@ -85,6 +87,7 @@ func New(config Config, options ...Option) (*Client, error) {
 	}
 	c.transfer = stripeio.New(c.router)
 	c.transfer.Timeout = c.timeout
+	c.limiter = admission.NewLimiter(c.router.Pool().GetShare, c.timeout)
 	return c, nil
 }
 

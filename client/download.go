@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/localfile"
 )
 
@@ -29,7 +30,7 @@ type DownloadOptions struct {
 func (c *Client) Download(
 	ctx context.Context, bucket, prefix, directory string, options DownloadOptions,
 ) (RunInfo, error) {
-	run, err := c.downloadRun(ctx, bucket, prefix, directory, options)
+	run, err := c.downloadRun(admission.WithClosedLoop(ctx), bucket, prefix, directory, options)
 	if err != nil {
 		return RunInfo{}, wrapError("download", bucket, prefix, convertLocalError(ctx, err))
 	}

@@ -16,6 +16,9 @@ import (
 var (
 	// ErrUnavailable means that the call definitely committed nothing, and may be repeated.
 	ErrUnavailable = errors.New("unavailable")
+	// ErrOverloaded is an ErrUnavailable for a call that sent nothing, because the program has kept starting
+	// operations faster than the cluster completes them. A fixed number of concurrent callers does not cause it.
+	ErrOverloaded = fmt.Errorf("%w: overloaded", ErrUnavailable)
 	// ErrOutcomeUnknown means that the write may be committed. Resolve settles Error.WriteID.
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 	// ErrWriteIDExpired means that the write ID is too old for its outcome to be known.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/buffer"
@@ -26,6 +27,7 @@ type locations struct {
 	target  target
 	version uint64
 	size    int64
+	hasRead atomic.Bool
 
 	mutex sync.Mutex
 	// windows is ordered from newest to oldest.
@@ -183,7 +185,8 @@ func planStripeRead(stripe *protocol.Stripe, offset, end int64) plannedRead {
 func (l *locations) executeRead(ctx context.Context, read plannedRead) ([]*buffer.Buffer, error) {
 	startedAt := time.Now()
 	for retryIndex := 0; ; retryIndex++ {
-		pieces, err := l.client.transfer.ReadExtent(ctx, read.stripe, read.extent)
+		hasRead := l.hasRead.Swap(true)
+		pieces, err := l.client.readExtent(ctx, read, !hasRead)
 		if err = convertError(ctx, err, ErrUnavailable); !errors.Is(err, ErrUnreadable) && !errors.Is(err, ErrUnavailable) {
 			return pieces, err
 		}

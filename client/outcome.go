@@ -68,8 +68,19 @@ func newOutcome(write *protocol.Write, outcome *protocol.Outcome) Outcome {
 
 // proposeWrite proposes a Commit or a Delete. Any outcome but a commit is an *Error with the write ID.
 func (c *Client) proposeWrite(ctx context.Context, operation string, t target, write *protocol.Write, command *protocol.Command) (Outcome, error) {
-	result, err := c.proposeCommand(ctx, t, command, ErrOutcomeUnknown)
-	outcome := newOutcome(write, result.Outcome)
+	var result *protocol.CommandResult
+	step, err := c.admitWrite(ctx, t, command)
+	if err == nil {
+		result, err = c.proposeCommand(ctx, t, command, ErrOutcomeUnknown)
+	}
+	outcome := newOutcome(write, result.GetOutcome())
+	// A leader delays contended conditional writes on purpose.
+	condition := command.GetCommit().GetCondition()
+	if (outcome.Kind == OutcomeCommitted) && ((condition == nil) || condition.IfAbsent) {
+		step.RecordAnswer(0)
+	} else {
+		step.ReleaseSlots()
+	}
 	switch {
 	case err != nil:
 	case outcome.Kind == OutcomeCommitted:

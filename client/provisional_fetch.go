@@ -53,7 +53,7 @@ func (f *provisionalFetch) start(message []byte) {
 
 func (f *provisionalFetch) fetchPieces(ctx context.Context) {
 	defer close(f.pieces)
-	pieces, err := f.client.transfer.ReadExtent(ctx, f.read.stripe, f.read.extent)
+	pieces, err := f.client.readExtent(ctx, f.read, true)
 	if err != nil {
 		return
 	}

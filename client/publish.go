@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-genomics/cpstore/internal/admission"
 )
 
 // PublishOptions are the options of Publish.
@@ -49,7 +51,7 @@ func (c *Client) Publish(
 	ctx context.Context, directory, bucket, prefix string, options PublishOptions,
 ) (RunInfo, error) {
 	p := &publication{client: c, directory: directory, bucket: bucket, prefix: prefix, options: options}
-	run, err := p.publishRun(ctx)
+	run, err := p.publishRun(admission.WithClosedLoop(ctx))
 	if err != nil {
 		return RunInfo{}, wrapError("publish", bucket, prefix, err)
 	}

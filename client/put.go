@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -174,8 +175,11 @@ func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, sour
 		s.inlineData = append(s.inlineData, data.Bytes...)
 	} else if err := s.probeCondition(ctx); err != nil {
 		return err
-	} else if s.stripe, err = s.client.stageStripe(ctx, s.target, data.Bytes); err != nil {
-		return err
+	} else {
+		s.stripe, err = s.client.admitAndStage(ctx, s.target, data.Bytes)
+		if err != nil {
+			return err
+		}
 	}
 	reportProgress(s.options.Progress, len(data.Bytes))
 	return nil
@@ -184,7 +188,13 @@ func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, sour
 // stageUpload stages an object of several stripes as an upload with one part.
 func (s *StagedObject) stageUpload(ctx context.Context, reader *sourceReader, firstStripe stripeData) (err error) {
 	upload := &protocol.Upload{}
-	if err := s.client.createUpload(ctx, s.target, upload); err != nil {
+	// The memory limit bounds the stripes in flight, so they hold no slot.
+	step, err := s.client.admitOperation(ctx, s.target, admission.StorageThenMetadata)
+	step.ReleaseSlots()
+	if err == nil {
+		err = s.client.createUpload(ctx, s.target, upload)
+	}
+	if err != nil {
 		reader.releaseStripe(firstStripe)
 		return err
 	}

@@ -39,7 +39,7 @@ func (c *Client) lookUpInfo(
 	access := readsession.GetAccess(ctx)
 	request.ReaderId = access.ReaderID
 	request.ReadStep = access.Step
-	response, err := c.lookUpKey(ctx, t, request, onProvisional)
+	response, err := c.admitAndLookUp(ctx, t, request, onProvisional)
 	if err != nil {
 		return ObjectInfo{}, nil, err
 	}

@@ -69,6 +69,15 @@ func (r *Router) getLeaderCache(ctx context.Context, groupID uint32) (*leaderCac
 	return slot.Load(), nil
 }
 
+// GetLeaderAddress returns the probable leader of a valid shard, or "" if none is known.
+func (r *Router) GetLeaderAddress(shardID uint32) string {
+	cache := r.leaders[shardID].Load()
+	if cache == nil {
+		return ""
+	}
+	return cache.getAddress()
+}
+
 func (c *leaderCache) getAddress() string { return *c.address.Load() }
 
 func (c *leaderCache) setAddress(address string) {

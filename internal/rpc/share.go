@@ -12,7 +12,7 @@ import (
 // sharedCallCount equally among the active keys, and a key's part among its active connections. Each answer carries
 // the share, which is the lower bound of the client's congestion window: see docs/overload.md.
 const (
-	sharedCallCount = 256
+	sharedCallCount = 128
 	// A key or a connection is active if it read or wrote an object in this activityPeriod or the previous one.
 	activityPeriod = 2 * time.Second
 )

@@ -19,6 +19,7 @@ var clientErrorCodes = []struct {
 	code  apierror.Code
 }{
 	{client.ErrOutcomeUnknown, apierror.ServiceUnavailable},
+	{client.ErrOverloaded, apierror.SlowDown},
 	{client.ErrUnavailable, apierror.ServiceUnavailable},
 	{client.ErrAttemptExpired, apierror.ServiceUnavailable},
 	{client.ErrReadLeaseExpired, apierror.ServiceUnavailable},

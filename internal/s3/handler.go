@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/connlimit"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/internal/s3/apierror"
@@ -177,6 +178,7 @@ func (c *call) serve() error {
 		c.prepareClose()
 		return err
 	}
+	c.ctx = admission.WithKeyID(c.ctx, c.authorization.AccessKey)
 	c.prepareTransfer()
 	mayIssueWrongIDs := c.mayIssueWrongIDs()
 	err := c.runOperation()

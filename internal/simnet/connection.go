@@ -68,6 +68,11 @@ func (n *Network) scheduleArrivalLocked(p *pipe, byteCount int) time.Time {
 		departureTime = departureTime.Add(max(time.Until(p.idleTime), 0) + transmissionTime)
 		p.idleTime = departureTime
 	}
+	queue := n.packetQueues[p.link.to]
+	if queue != nil {
+		departureTime = departureTime.Add(max(queue.idleTime.Sub(departureTime), 0) + queue.packetTime)
+		queue.idleTime = departureTime
+	}
 	return departureTime.Add(n.getDelayLocked(p.link))
 }
 

@@ -32,6 +32,7 @@ type Network struct {
 	delays          map[link]time.Duration
 	defaultDelay    time.Duration
 	bandwidths      map[link]int // in bytes per second
+	packetQueues    map[string]*packetQueue
 	// faultsChanged wakes blocked dials.
 	faultsChanged signal
 }
@@ -42,7 +43,7 @@ func New() *Network {
 		hosts: map[string]*Host{}, listeners: map[string]*listener{}, addressOwners: map[string]string{},
 		connections: map[*connection]struct{}{}, blockedLinks: map[link]bool{}, isolatedHosts: map[string]bool{},
 		stalledHosts: map[string]bool{}, poweredOffHosts: map[string]bool{}, delays: map[link]time.Duration{},
-		bandwidths: map[link]int{},
+		bandwidths: map[link]int{}, packetQueues: map[string]*packetQueue{},
 	}
 }
 
@@ -112,6 +113,18 @@ func (n *Network) SetDefaultDelay(delay time.Duration) { n.update(func() { n.def
 // SetBandwidth limits what each connection carries from one host to another. 0 removes the limit.
 func (n *Network) SetBandwidth(from, to string, bytesPerSecond int) {
 	n.update(func() { n.bandwidths[link{from, to}] = bytesPerSecond })
+}
+
+// packetQueue is the FIFO queue in front of a host.
+type packetQueue struct {
+	packetTime time.Duration
+	// idleTime is when the last queued packet arrives.
+	idleTime time.Time
+}
+
+// SetPacketRate limits how many writes per second reach a host, from all others together. The rest queue.
+func (n *Network) SetPacketRate(name string, packetsPerSecond int) {
+	n.update(func() { n.packetQueues[name] = &packetQueue{packetTime: time.Second / time.Duration(packetsPerSecond)} })
 }
 
 // ResetConnections breaks a host's connections and drops their undelivered data.

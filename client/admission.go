@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/buffer"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// admitOperation precedes the first request of an operation. See admission.Limiter.AdmitOperation.
+func (c *Client) admitOperation(ctx context.Context, t target, plan admission.Plan) (admission.Step, error) {
+	step, err := c.limiter.AdmitOperation(ctx, c.router.GetLeaderAddress(c.getShardID(t)), plan)
+	if errors.Is(err, admission.ErrOverloaded) {
+		err = &remoteError{message: err.Error(), causes: []error{ErrOverloaded}}
+	} else if err != nil {
+		err = convertError(ctx, fmt.Errorf("wait for congested servers: %w", err), ErrUnavailable)
+	}
+	return step, err
+}
+
+// admitWrite lets the commit of staged content pass at once. Any other write is a new operation.
+func (c *Client) admitWrite(ctx context.Context, t target, command *protocol.Command) (admission.Step, error) {
+	commit := command.GetCommit()
+	if (commit.GetStripe() != nil) || (commit.GetUploadId() != nil) {
+		return c.limiter.StartCommit(c.router.GetLeaderAddress(c.getShardID(t))), nil
+	}
+	return c.admitOperation(ctx, t, admission.MetadataOnly)
+}
+
+// endStep passes the latency of a step to its window, unless the step failed.
+func endStep(step admission.Step, byteCount int, err error) {
+	if (err == nil) || errors.Is(err, ErrNotFound) {
+		step.RecordAnswer(byteCount)
+	} else {
+		step.ReleaseSlots()
+	}
+}
+
+// admitAndLookUp is lookUpKey as the first step of an operation. A long-poll needs no admission.
+func (c *Client) admitAndLookUp(
+	ctx context.Context, t target, request *protocol.LookupRequest, onProvisional func(message []byte),
+) (*protocol.LookupResponse, error) {
+	if request.WaitMs > 0 {
+		return c.lookUpKey(ctx, t, request, onProvisional)
+	}
+	plan := admission.MetadataOnly
+	if request.Length > 0 {
+		plan = admission.MetadataThenStorage
+	}
+	step, err := c.admitOperation(ctx, t, plan)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.lookUpKey(ctx, t, request, onProvisional)
+	endStep(step, 0, err)
+	return response, err
+}
+
+// admitAndStage is stageStripe as the first step of an operation.
+func (c *Client) admitAndStage(ctx context.Context, t target, data []byte) (*protocol.Stripe, error) {
+	step, err := c.admitOperation(ctx, t, admission.StorageThenMetadata)
+	if err != nil {
+		return nil, err
+	}
+	stripe, err := c.stageStripe(ctx, t, data)
+	endStep(step, len(data), err)
+	return stripe, err
+}
+
+// readExtent counts only a reader's first read in the storage window, so that a long read blocks no new operation.
+func (c *Client) readExtent(ctx context.Context, read plannedRead, isFirst bool) ([]*buffer.Buffer, error) {
+	var step admission.Step
+	if isFirst {
+		step = c.limiter.StartFetch()
+	}
+	pieces, err := c.transfer.ReadExtent(ctx, read.stripe, read.extent)
+	endStep(step, read.extent.Length, err)
+	return pieces, err
+}

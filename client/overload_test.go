@@ -1,0 +1,123 @@
+package client_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/config"
+)
+
+// stagedSize is just above the inline limit, so that a put stages three fragments.
+const stagedSize = 5000
+
+type putResult struct {
+	key string
+	// The offsets count from the start of the load.
+	startOffset, endOffset time.Duration
+	err                    error
+}
+
+// runOpenLoop starts ratesBySecond[i] puts in second i, from several clients.
+func (f *fixture) runOpenLoop(ratesBySecond ...int) (results []*putResult) {
+	stores := []*client.Client{f.store, f.newClient("client2"), f.newClient("client3")}
+	startTime := time.Now()
+	var puts sync.WaitGroup
+	for _, rate := range ratesBySecond {
+		for index := range rate {
+			result := &putResult{key: fmt.Sprint(len(results)), startOffset: time.Since(startTime)}
+			results = append(results, result)
+			puts.Go(func() {
+				source := bytes.NewReader(make([]byte, stagedSize))
+				_, result.err = stores[index%len(stores)].Put(f.ctx, bucket, result.key, source, client.PutOptions{})
+				result.endOffset = time.Since(startTime)
+			})
+			time.Sleep(time.Second / time.Duration(rate))
+		}
+	}
+	puts.Wait()
+	return results
+}
+
+// limitPutRate caps the packet rate of the storage servers.
+func (f *fixture) limitPutRate(putsPerSecond int) {
+	nodes := f.listStorageNodes()
+	for _, node := range nodes {
+		f.Network.SetPacketRate(node.Config.Name, 3*putsPerSecond/len(nodes))
+	}
+}
+
+func TestOverloadIsRefusedAndEndsPromptly(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		const capacity = 240
+		f.limitPutRate(capacity)
+		results := f.runOpenLoop(100, 480, 480, 480, 480, 480, 480, 480, 480, 100, 100, 100)
+		var committedKeys []string
+		var overloadedSuccessCount, refusalCount int
+		for _, result := range results {
+			latency := result.endOffset - result.startOffset
+			if result.startOffset >= 11*time.Second {
+				require.NoError(t, result.err)
+				require.Less(t, latency, 200*time.Millisecond)
+			}
+			if errors.Is(result.err, client.ErrOverloaded) {
+				require.ErrorIs(t, result.err, client.ErrUnavailable)
+				refusalCount++
+				continue
+			}
+			require.NoError(t, result.err)
+			committedKeys = append(committedKeys, result.key)
+			if (result.endOffset > 4*time.Second) && (result.endOffset <= 9*time.Second) {
+				overloadedSuccessCount++
+			}
+		}
+		require.Greater(t, overloadedSuccessCount, 5*capacity*9/10)
+		require.Greater(t, refusalCount, 6*capacity)
+		var listedKeys []string
+		for entry, err := range f.store.List(f.ctx, bucket, client.ListOptions{}) {
+			require.NoError(t, err)
+			listedKeys = append(listedKeys, entry.Key)
+		}
+		slices.Sort(committedKeys)
+		require.Equal(t, committedKeys, listedKeys)
+	})
+}
+
+func TestClosedLoopIsNotRefusedBySaturatedCluster(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.limitPutRate(240)
+		var callers sync.WaitGroup
+		for index := range 500 {
+			callers.Go(func() {
+				for range 4 {
+					source := bytes.NewReader(make([]byte, stagedSize))
+					_, err := f.store.Put(f.ctx, bucket, fmt.Sprint(index), source, client.PutOptions{})
+					assert.NoError(t, err)
+				}
+			})
+		}
+		callers.Wait()
+	})
+}
+
+func TestFailoverUnderOpenLoopFailsNoOperation(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.limitPutRate(400)
+		for _, node := range f.ListNodes(config.RoleMetadata) {
+			f.Network.SetPacketRate(node.Config.Name, 2000)
+		}
+		time.AfterFunc(2*time.Second, f.getShardLeader("key").PowerOff)
+		for _, result := range f.runOpenLoop(300, 300, 300, 300, 300) {
+			require.NoError(t, result.err)
+			require.Less(t, result.endOffset-result.startOffset, time.Second)
+		}
+	})
+}

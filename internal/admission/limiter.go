@@ -1,0 +1,263 @@
+// Package admission bounds queues by their delay, and shares them fairly among access keys.
+//
+// The queue of an overloaded server is usually in the network or in socket buffers, where the server cannot see it,
+// and a refusal would cost as many packets as an answer. So each client has a Limiter, which infers that queue
+// from the latency of its own requests and holds back new operations. docs/overload.md describes the design.
+package admission
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+const (
+	// storageResource is the name of all storage servers together. That of a metadata server is its address.
+	storageResource = "storage"
+	// closedLoopKeyID names the queue of the operations with WithClosedLoop. It is not a valid access key ID.
+	closedLoopKeyID = "closed loop"
+	// minStorageLimit is the lower bound of the storage window, through which every get and put passes.
+	minStorageLimit = 8
+	// sweepInterval is the time between two checks of the waiting operations.
+	sweepInterval = 25 * time.Millisecond
+	// The latency of a step above sampleBytes is scaled down to that size.
+	sampleBytes = 256 << 10
+)
+
+// ErrOverloaded is the refusal of a Limiter.
+var ErrOverloaded = errors.New("this client starts operations faster than the cluster completes them")
+
+// Limiter holds a congestion window for each resource that one client uses. It is safe for concurrent use.
+type Limiter struct {
+	getMinLimit func() int
+	timeout     time.Duration
+
+	mutex   sync.Mutex
+	windows map[string]*window
+	// operationCount counts the waiting operations and the running steps.
+	operationCount int
+	backlog        backlog
+	// isSweepScheduled holds whenever an operation waits.
+	isSweepScheduled bool
+}
+
+// waiter is an operation in a window's queue.
+type waiter struct {
+	startTime time.Time
+	entry     queueEntry
+	// result receives nil with a slot, or ErrOverloaded, when the waiter is removed from the queue.
+	result chan error
+}
+
+// NewLimiter returns a Limiter whose windows shrink to no less than getMinLimit, which must not block.
+// timeout bounds the wait of an operation whose context has no deadline.
+func NewLimiter(getMinLimit func() int, timeout time.Duration) *Limiter {
+	return &Limiter{getMinLimit: getMinLimit, timeout: timeout, windows: map[string]*window{}}
+}
+
+type keyIDKey struct{}
+
+// WithKeyID attributes the operations of ctx to an access key, for a client that serves several.
+func WithKeyID(ctx context.Context, keyID string) context.Context {
+	return context.WithValue(ctx, keyIDKey{}, keyID)
+}
+
+type closedLoopKey struct{}
+
+// WithClosedLoop marks the operations of ctx as bounded in number, so that they wait and are never refused.
+func WithClosedLoop(ctx context.Context) context.Context {
+	return context.WithValue(ctx, closedLoopKey{}, true)
+}
+
+// Step is one round of requests, such as a lookup or the staging of a stripe. It holds a slot in each of its windows
+// until one of its methods is called, which must happen once. The methods of the zero value do nothing.
+type Step struct {
+	limiter *Limiter
+	// Either window may be nil.
+	metadata, storage *window
+	// sampled is the one that receives the step's latency.
+	sampled   *window
+	startTime time.Time
+}
+
+// Plan lists the resources of an operation, in the order of its steps.
+type Plan int
+
+// The plans.
+const (
+	MetadataOnly Plan = iota
+	MetadataThenStorage
+	StorageThenMetadata
+)
+
+// AdmitOperation waits until each resource of plan has a free slot, and returns the operation's first step.
+// leaderAddress is "" if it is unknown. The error is ErrOverloaded or that of a context.
+func (l *Limiter) AdmitOperation(ctx context.Context, leaderAddress string, plan Plan) (step Step, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.operationCount++
+	step.limiter = l
+	if leaderAddress != "" {
+		step.metadata, err = l.acquireSlotLocked(ctx, leaderAddress)
+	}
+	if (err == nil) && (plan != MetadataOnly) {
+		step.storage, err = l.acquireSlotLocked(ctx, storageResource)
+	}
+	if err != nil {
+		step.releaseSlotsLocked()
+		return Step{}, err
+	}
+	step.sampled = step.metadata
+	if plan == StorageThenMetadata {
+		step.sampled = step.storage
+	}
+	step.startTime = time.Now()
+	return step, nil
+}
+
+// StartCommit returns the step that commits staged fragments. It never waits, so it has priority over new operations.
+func (l *Limiter) StartCommit(leaderAddress string) Step {
+	if leaderAddress == "" {
+		return Step{}
+	}
+	w := l.takeSlot(leaderAddress)
+	return Step{limiter: l, metadata: w, sampled: w, startTime: time.Now()}
+}
+
+// StartFetch is StartCommit for the read that follows a lookup.
+func (l *Limiter) StartFetch() Step {
+	w := l.takeSlot(storageResource)
+	return Step{limiter: l, storage: w, sampled: w, startTime: time.Now()}
+}
+
+func (l *Limiter) takeSlot(resource string) *window {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.operationCount++
+	w := l.getWindowLocked(resource)
+	w.stepCount++
+	return w
+}
+
+func (l *Limiter) getWindowLocked(resource string) *window {
+	w := l.windows[resource]
+	if w == nil {
+		w = newWindow()
+		if resource == storageResource {
+			w.minLimit = minStorageLimit
+		}
+		l.windows[resource] = w
+	}
+	return w
+}
+
+// acquireSlotLocked releases the mutex while it waits. After an error the window is nil.
+func (l *Limiter) acquireSlotLocked(ctx context.Context, resource string) (*window, error) {
+	w := l.getWindowLocked(resource)
+	w.expireLimit()
+	if w.hasFreeSlot() {
+		w.stepCount++
+		return w, nil
+	}
+	keyID, _ := ctx.Value(keyIDKey{}).(string)
+	queued := &waiter{startTime: time.Now(), result: make(chan error, 1)}
+	if ctx.Value(closedLoopKey{}) != nil {
+		keyID = closedLoopKeyID
+	}
+	queued.entry = w.waiters.pushValue(keyID, queued)
+	l.scheduleSweepLocked()
+	l.mutex.Unlock()
+	err := l.waitForSlot(ctx, w, queued)
+	l.mutex.Lock()
+	if err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+func (l *Limiter) waitForSlot(ctx context.Context, w *window, queued *waiter) error {
+	_, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, l.timeout)
+		defer cancel()
+	}
+	select {
+	case err := <-queued.result:
+		return err
+	case <-ctx.Done():
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(queued.result) > 0 {
+		return <-queued.result
+	}
+	w.waiters.removeEntry(queued.entry)
+	return ctx.Err()
+}
+
+// RecordAnswer ends a step that the servers answered, and that transferred byteCount bytes.
+func (s Step) RecordAnswer(byteCount int) {
+	if s.sampled == nil {
+		s.ReleaseSlots()
+		return
+	}
+	now := time.Now()
+	latency := now.Sub(s.startTime) / time.Duration(max(byteCount/sampleBytes, 1))
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	s.sampled.recordSample(s.startTime, now, latency, s.limiter.getMinLimit())
+	s.releaseSlotsLocked()
+}
+
+// ReleaseSlots ends a step whose latency says nothing about congestion.
+func (s Step) ReleaseSlots() {
+	if s.limiter == nil {
+		return
+	}
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	s.releaseSlotsLocked()
+}
+
+func (s Step) releaseSlotsLocked() {
+	s.limiter.operationCount--
+	for _, w := range [...]*window{s.metadata, s.storage} {
+		if w != nil {
+			w.stepCount--
+			w.admitWaiters()
+		}
+	}
+}
+
+func (l *Limiter) scheduleSweepLocked() {
+	if !l.isSweepScheduled {
+		l.isSweepScheduled = true
+		time.AfterFunc(sweepInterval, l.sweepWaiters)
+	}
+}
+
+// sweepWaiters ends the expired limits, and refuses the excess of an open-loop caller.
+func (l *Limiter) sweepWaiters() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isSweepScheduled = false
+	now := time.Now()
+	waiterCount := 0
+	var maxWait time.Duration
+	for _, w := range l.windows {
+		w.expireLimit()
+		waiterCount += w.waiters.length
+		maxWait = max(maxWait, w.getMaxWait(now))
+	}
+	mustShed := l.backlog.recordState(now, l.operationCount, maxWait)
+	if mustShed {
+		for _, w := range l.windows {
+			w.refuseWaiters(now.Add(-maxSheddingWait))
+		}
+	}
+	if waiterCount > 0 {
+		l.scheduleSweepLocked()
+	}
+}

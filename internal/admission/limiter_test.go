@@ -1,0 +1,194 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+)
+
+const (
+	serverCapacity = 1000
+	roundTrip      = 2 * time.Millisecond
+)
+
+// model is one server with a FIFO queue.
+type model struct {
+	server     *rate.Limiter
+	operations sync.WaitGroup
+
+	mutex  sync.Mutex
+	totals totals
+}
+
+// totals describes the operations that have ended.
+type totals struct {
+	successCount, refusalCount, errorCount int
+	maxLatency                             time.Duration
+}
+
+func runModel(t *testing.T, test func(t *testing.T, m *model)) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &model{server: rate.NewLimiter(serverCapacity, 1)}
+		defer m.operations.Wait()
+		test(t, m)
+	})
+}
+
+func newLimiters(count int) (limiters []*Limiter) {
+	for range count {
+		limiters = append(limiters, NewLimiter(func() int { return 1 }, time.Minute))
+	}
+	return limiters
+}
+
+func (m *model) runOperation(ctx context.Context, limiter *Limiter) error {
+	startTime := time.Now()
+	step, err := limiter.AdmitOperation(ctx, "leader", MetadataThenStorage)
+	if err == nil {
+		time.Sleep(m.server.Reserve().Delay() + roundTrip)
+		step.RecordAnswer(0)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.totals.maxLatency = max(m.totals.maxLatency, time.Since(startTime))
+	switch {
+	case err == nil:
+		m.totals.successCount++
+	case errors.Is(err, ErrOverloaded):
+		m.totals.refusalCount++
+	default:
+		m.totals.errorCount++
+	}
+	return err
+}
+
+func (m *model) takeTotals() totals {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	result := m.totals
+	m.totals = totals{}
+	return result
+}
+
+// runOpenLoop starts operations as a Poisson process, and returns the totals of those that ended meanwhile.
+func (m *model) runOpenLoop(ctx context.Context, limiters []*Limiter, load float64, duration time.Duration) totals {
+	random := rand.New(rand.NewPCG(1, uint64(time.Now().UnixNano())))
+	for startTime := time.Now(); time.Since(startTime) < duration; {
+		limiter := limiters[random.IntN(len(limiters))]
+		m.operations.Go(func() { _ = m.runOperation(ctx, limiter) })
+		time.Sleep(time.Duration(random.ExpFloat64() / (load * serverCapacity) * float64(time.Second)))
+	}
+	return m.takeTotals()
+}
+
+func TestOpenLoopExcessIsRefused(t *testing.T) {
+	for _, clientCount := range []int{1, 16, 150} {
+		for _, load := range []float64{1.2, 3} {
+			runModel(t, func(t *testing.T, m *model) {
+				limiters := newLimiters(clientCount)
+				m.runOpenLoop(t.Context(), limiters, 0.5, 2*time.Second)
+				m.runOpenLoop(t.Context(), limiters, load, 15*time.Second)
+				during := m.runOpenLoop(t.Context(), limiters, load, 5*time.Second)
+				m.runOpenLoop(t.Context(), limiters, 0.5, 2*time.Second)
+				after := m.runOpenLoop(t.Context(), limiters, 0.5, 2*time.Second)
+				t.Logf("%d clients, load %g: %+v, then %+v", clientCount, load, during, after)
+				require.Greater(t, during.successCount, 5*serverCapacity*9/10)
+				require.Positive(t, during.refusalCount)
+				// Each of 150 clients needs 2.4 s for the minSheddingDemand operations that it always accepts.
+				require.Less(t, during.maxLatency, 3*time.Second)
+				require.Zero(t, during.errorCount+after.errorCount+after.refusalCount)
+				require.Less(t, after.maxLatency, 20*time.Millisecond)
+			})
+		}
+	}
+}
+
+func TestClosedLoopAndBurstAreNotRefused(t *testing.T) {
+	for callerCount, repeatCount := range map[int]int{10_000: 1, 2000: 10, 300: 50} {
+		runModel(t, func(t *testing.T, m *model) {
+			limiter := newLimiters(1)[0]
+			startTime := time.Now()
+			for range callerCount {
+				m.operations.Go(func() {
+					for range repeatCount {
+						_ = m.runOperation(t.Context(), limiter)
+					}
+				})
+				time.Sleep(time.Second / time.Duration(callerCount))
+			}
+			m.operations.Wait()
+			require.Equal(t, callerCount*repeatCount, m.takeTotals().successCount)
+			require.Greater(t, float64(callerCount*repeatCount)/time.Since(startTime).Seconds(), 0.95*serverCapacity)
+			require.Zero(t, limiter.operationCount)
+		})
+	}
+}
+
+func TestOtherKeyAndMarkedOperationPassDuringShedding(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		limiters := newLimiters(1)
+		noisy := WithKeyID(t.Context(), "noisy")
+		require.Positive(t, m.runOpenLoop(noisy, limiters, 3, 5*time.Second).refusalCount)
+		m.operations.Go(func() { m.runOpenLoop(noisy, limiters, 3, 10*time.Second) })
+		for range 25 {
+			require.NoError(t, m.runOperation(WithKeyID(t.Context(), "quiet"), limiters[0]))
+			require.NoError(t, m.runOperation(WithClosedLoop(noisy), limiters[0]))
+		}
+	})
+}
+
+// fillWindow gives the window of "leader" a limit of 1, and returns the step that holds its slot.
+func fillWindow(t *testing.T, limiter *Limiter) (step Step) {
+	for _, latency := range []time.Duration{0, roundTrip, 160 * time.Millisecond, 160 * time.Millisecond} {
+		time.Sleep(latency)
+		step.RecordAnswer(0)
+		var err error
+		step, err = limiter.AdmitOperation(t.Context(), "leader", MetadataOnly)
+		require.NoError(t, err)
+	}
+	return step
+}
+
+func TestFullWindowBlocksOnlyNewOperationsAtItsServerAndExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newLimiters(1)[0]
+		stalled := fillWindow(t, limiter)
+		startTime := time.Now()
+		limiter.StartCommit("leader").ReleaseSlots()
+		step, err := limiter.AdmitOperation(t.Context(), "other", StorageThenMetadata)
+		require.NoError(t, err)
+		step.ReleaseSlots()
+		require.Zero(t, time.Since(startTime))
+
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, err = limiter.AdmitOperation(ctx, "leader", StorageThenMetadata)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+
+		step, err = limiter.AdmitOperation(t.Context(), "leader", StorageThenMetadata)
+		require.NoError(t, err)
+		require.InDelta(t, minExpiryDelay, time.Since(startTime), float64(sweepInterval))
+		step.ReleaseSlots()
+		stalled.ReleaseSlots()
+		require.Zero(t, limiter.operationCount+limiter.windows["leader"].stepCount)
+	})
+}
+
+func TestDistantClientIsNotLimited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newLimiters(1)[0]
+		for range 10 {
+			step := limiter.StartCommit("leader")
+			time.Sleep(400 * time.Millisecond)
+			step.RecordAnswer(0)
+		}
+		require.Equal(t, unlimited, limiter.windows["leader"].limit)
+	})
+}

@@ -1,0 +1,134 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// targetDelay is the queueing delay of one step above which a window shrinks.
+	targetDelay = 150 * time.Millisecond
+	// roundDuration is the minimum time between two adjustments of a window.
+	roundDuration = 50 * time.Millisecond
+	// A sample counts as at most maxSampleFactor target latencies, so that a few outliers do not shrink a window.
+	maxSampleFactor = 8
+	// An unlimited window gets a limit after this many consecutive slow rounds.
+	activationRoundCount = 2
+	// A limit ends when no step has been slow for expiryFactor times the latency of the latest slow step, and at
+	// least minExpiryDelay. So a failed server, whose steps do not end, blocks no operation for long.
+	expiryFactor   = 3
+	minExpiryDelay = 500 * time.Millisecond
+	maxExpiryDelay = 2 * time.Second
+
+	unlimited = math.MaxFloat64
+)
+
+// window is the congestion window of one resource. Limiter.mutex guards it.
+type window struct {
+	// limit bounds stepCount when an operation is admitted. Later steps of an admitted operation may exceed it.
+	limit     float64
+	minLimit  int
+	stepCount int
+	waiters   fairQueue[*waiter]
+
+	// baseLatency is the lowest latency of any step. It estimates the latency without a queue.
+	baseLatency time.Duration
+	// The steps that started before decreaseTime do not reflect the present limit.
+	decreaseTime   time.Time
+	expiryTime     time.Time
+	slowRoundCount int
+	round          round
+}
+
+// round accumulates the samples for one adjustment.
+type round struct {
+	startTime    time.Time
+	sampleCount  int
+	totalLatency time.Duration
+	maxStepCount int
+}
+
+func newWindow() *window { return &window{limit: unlimited, baseLatency: math.MaxInt64} }
+
+func (w *window) hasFreeSlot() bool { return float64(w.stepCount+1) <= w.limit }
+
+func (w *window) expireLimit() {
+	if (w.limit != unlimited) && (time.Until(w.expiryTime) < 0) {
+		w.limit = unlimited
+		w.admitWaiters()
+	}
+}
+
+// recordSample takes the latency of a step that stepCount still includes.
+func (w *window) recordSample(startTime, now time.Time, latency time.Duration, minLimit int) {
+	w.baseLatency = min(w.baseLatency, latency)
+	// A commit takes about twice the round trips of the fastest lookup.
+	targetLatency := 2*w.baseLatency + targetDelay
+	if latency > targetLatency {
+		w.expiryTime = now.Add(min(max(expiryFactor*now.Sub(startTime), minExpiryDelay), maxExpiryDelay))
+	}
+	if startTime.Before(w.decreaseTime) {
+		return
+	}
+	w.round.sampleCount++
+	w.round.totalLatency += min(latency, maxSampleFactor*targetLatency)
+	w.round.maxStepCount = max(w.round.maxStepCount, w.stepCount)
+	if now.Sub(w.round.startTime) < roundDuration {
+		return
+	}
+	latencyRatio := float64(w.round.totalLatency) / float64(w.round.sampleCount) / float64(targetLatency)
+	if latencyRatio > 1 {
+		w.decreaseLimit(now, latencyRatio, minLimit)
+	} else {
+		w.increaseLimit(latencyRatio)
+	}
+	w.round = round{startTime: now}
+}
+
+// decreaseLimit scales the limit toward the target latency, by a factor between 0.5 and 0.9.
+func (w *window) decreaseLimit(now time.Time, latencyRatio float64, minLimit int) {
+	w.slowRoundCount++
+	if (w.limit == unlimited) && (w.slowRoundCount < activationRoundCount) {
+		return
+	}
+	factor := min(max(1/latencyRatio, 0.5), 0.9)
+	w.limit = max(factor*min(w.limit, float64(w.round.maxStepCount)), float64(max(minLimit, w.minLimit)))
+	w.decreaseTime = now
+}
+
+// increaseLimit adds a constant, which makes the windows of all clients converge, and up to half of the limit.
+func (w *window) increaseLimit(latencyRatio float64) {
+	w.slowRoundCount = 0
+	if w.limit != unlimited {
+		w.limit += 0.5 + w.limit*(1-latencyRatio)/2
+	}
+}
+
+func (w *window) admitWaiters() {
+	for (w.waiters.length > 0) && w.hasFreeSlot() {
+		w.stepCount++
+		w.waiters.popValue().result <- nil
+	}
+}
+
+func (w *window) getMaxWait(now time.Time) (maxWait time.Duration) {
+	for keyID := range w.waiters.queuesByKey {
+		oldest, _ := w.waiters.getOldestValue(keyID)
+		maxWait = max(maxWait, now.Sub(oldest.startTime))
+	}
+	return maxWait
+}
+
+// refuseWaiters refuses the operations that have waited since maxStartTime or earlier.
+func (w *window) refuseWaiters(maxStartTime time.Time) {
+	for keyID := range w.waiters.queuesByKey {
+		for keyID != closedLoopKeyID {
+			oldest, keyLength := w.waiters.getOldestValue(keyID)
+			if (keyLength == 0) || oldest.startTime.After(maxStartTime) {
+				break
+			}
+			w.waiters.removeEntry(oldest.entry)
+			oldest.result <- ErrOverloaded
+		}
+	}
+}
