@@ -186,6 +186,7 @@ func (n *Node) connect() (err error) {
 	n.onClose(n.router.Close)
 	n.server = rpc.NewServer(rpc.ServerOptions{
 		ClusterID: n.config.ClusterID, TLS: n.tlsConfig, GetSecrets: n.getSecrets, IsAdmin: n.router.IsAdmin, Logger: logger, Registerer: n.registry,
+		TicketSecrets: n.config.NodeSecrets,
 	})
 	n.onClose(n.server.Close)
 	n.agent, err = agent.Open(agent.Options{

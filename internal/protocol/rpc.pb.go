@@ -512,7 +512,7 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_rpc_proto_rawDescGZIP(), []int{3}
 }
 
-// Handshake is each of the four messages that open a connection: see docs/formats/wire.md.
+// Handshake is each of the messages that open a connection: see docs/formats/wire.md.
 type Handshake struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -520,7 +520,10 @@ type Handshake struct {
 	Nonce     []byte                 `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Proof     []byte                 `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The server's refusal, after which it closes the connection.
-	Error         *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// Unless call_id is 0, the server runs method with an empty message once it has accepted the client.
+	Method        Method `protobuf:"varint,6,opt,name=method,proto3,enum=cpstore.Method" json:"method,omitempty"`
+	CallId        uint64 `protobuf:"varint,7,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,6 +593,20 @@ func (x *Handshake) GetError() *Error {
 	return nil
 }
 
+func (x *Handshake) GetMethod() Method {
+	if x != nil {
+		return x.Method
+	}
+	return Method_METHOD_UNSPECIFIED
+}
+
+func (x *Handshake) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
 var File_rpc_proto protoreflect.FileDescriptor
 
 const file_rpc_proto_rawDesc = "" +
@@ -605,14 +622,16 @@ const file_rpc_proto_rawDesc = "" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"2\n" +
 	"\fAnnouncement\x12\"\n" +
 	"\rled_group_ids\x18\x01 \x03(\rR\vledGroupIds\"\a\n" +
-	"\x05Empty\"\x93\x01\n" +
+	"\x05Empty\"\xd5\x01\n" +
 	"\tHandshake\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x15\n" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05proof\x18\x04 \x01(\fR\x05proof\x12$\n" +
-	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error*\xc4\x05\n" +
+	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12'\n" +
+	"\x06method\x18\x06 \x01(\x0e2\x0f.cpstore.MethodR\x06method\x12\x17\n" +
+	"\acall_id\x18\a \x01(\x04R\x06callId*\xc4\x05\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -716,11 +735,12 @@ var file_rpc_proto_depIdxs = []int32{
 	1, // 0: cpstore.Error.code:type_name -> cpstore.Code
 	3, // 1: cpstore.Error.route:type_name -> cpstore.LookupRoute
 	2, // 2: cpstore.Handshake.error:type_name -> cpstore.Error
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0, // 3: cpstore.Handshake.method:type_name -> cpstore.Method
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_rpc_proto_init() }

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -121,7 +122,7 @@ func WithRandomLookupPaths(ctx context.Context) context.Context {
 
 func (r *Router) getLookupRoute(ctx context.Context, cache *leaderCache) *protocol.LookupRoute {
 	if ctx.Value(randomPathKey{}) == nil {
-		return cache.lookupRoute.Load()
+		return cmp.Or(cache.lookupRoute.Load(), r.routeFirstLookup(cache))
 	}
 	route := &protocol.LookupRoute{}
 	for _, node := range r.View().Nodes() {

@@ -34,7 +34,8 @@ type leaderCache struct {
 	probeLimiter *rate.Limiter
 	cursor       atomic.Uint32
 	// lookupRoute is that of the shard's latest lookup, or nil.
-	lookupRoute atomic.Pointer[protocol.LookupRoute]
+	lookupRoute     atomic.Pointer[protocol.LookupRoute]
+	hasRoutedLookup atomic.Bool
 
 	mutex sync.Mutex
 	// changed, if not nil, is closed when a new leader is learned.

@@ -21,6 +21,8 @@ const (
 	firstFetchHedgeDelay = 25 * time.Millisecond
 	minWatchRetryDelay   = 20 * time.Millisecond
 	maxWatchRetryDelay   = time.Second
+	// Up to maxPreconnectedSeeds seeds are dialed while the first map is fetched, since one leads the first shard used.
+	maxPreconnectedSeeds = 5
 )
 
 func (r *Router) watchMap() {
@@ -88,6 +90,8 @@ func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, err
 	tries := newTrySet(r.pool)
 	defer tries.cancelAll()
 	message := &protocol.WatchMapRequest{KnownEpoch: view.Epoch(), WaitMs: uint32(watchWait.Milliseconds())}
+	request := rpc.Request{Method: protocol.Method_WATCH_MAP, Message: message, IsBackground: true}
+	request.IsEmbeddable = view == nil
 	lastError := errors.New("no metadata server address is configured")
 	var refusals []error
 	for nextIndex, isHedgeDue := 0, false; ; {
@@ -107,9 +111,14 @@ func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, err
 		case isExhausted:
 			return "", lastError
 		case nextIndex < len(addresses) && (isHedgeDue || !tries.hasResponsiveServer()):
-			tries.start(addresses[nextIndex], rpc.Request{Method: protocol.Method_WATCH_MAP, Message: message, IsBackground: true})
+			tries.start(addresses[nextIndex], request)
 			nextIndex, isHedgeDue = nextIndex+1, false
 			continue
+		}
+		if (view == nil) && (len(addresses) <= maxPreconnectedSeeds) {
+			for _, address := range addresses[nextIndex:] {
+				r.pool.Connect(address)
+			}
 		}
 		var hedgeTimer <-chan time.Time
 		if view == nil && nextIndex < len(addresses) {

@@ -99,3 +99,19 @@ func measureCalls(b *testing.B, f *fixture, connectionCount, callerCount, replyB
 		b.ReportMetric(float64(idleBytes)/float64(len(pools)), "idle-B/connection")
 	}
 }
+
+// BenchmarkConnect reports the CPU time of both ends for a pool's next TLS connection and its first call.
+func BenchmarkConnect(b *testing.B) {
+	for name, ticketSecrets := range map[string][]string{"full": nil, "resumed": {"secret"}} {
+		b.Run(name, func(b *testing.B) {
+			f := startFixture(b, TCP{}, "127.0.0.1:0", true, ServerOptions{TicketSecrets: ticketSecrets})
+			pool := f.newPool(b)
+			startCPUTime := getCPUTime(b)
+			for b.Loop() {
+				require.NoError(b, f.callEcho(pool))
+				pool.getPeer(f.address).connections[0].Load().fail(errPoolClosed)
+			}
+			b.ReportMetric(float64((getCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-µs/op")
+		})
+	}
+}

@@ -142,8 +142,10 @@ func (f *fixture) dialRaw(t testing.TB) *socket {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	socket := newSocket(conn, nil)
-	_, err = runClientHandshake(socket, f.address, &f.poolOptions)
-	require.NoError(t, err)
+	handshake := newClientHandshake(socket, NewPool(f.poolOptions))
+	require.NoError(t, handshake.stageProof(f.address))
+	require.NoError(t, handshake.verifyServer())
+	socket.isStaging = false
 	return socket
 }
 

@@ -8,9 +8,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/binary"
-	"errors"
 	"io"
-	"net"
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -22,8 +20,6 @@ const (
 	handshakePrefixBytes = 8
 	maxHandshakeBytes    = 1024
 	nonceBytes           = 32
-	// tlsHandshakeRecordType is the first byte that a TLS client sends.
-	tlsHandshakeRecordType = 0x16
 
 	clientProofLabel    = "cpstore client proof"
 	serverProofLabel    = "cpstore server proof"
@@ -115,83 +111,8 @@ func computeProof(secret, label string, transcript []byte) []byte {
 	return mac.Sum(nil)
 }
 
-// prepareTLS returns a copy of config, or nil, for TLS 1.3 with full-size records.
-func prepareTLS(config *tls.Config) *tls.Config {
-	if config != nil {
-		config = config.Clone()
-		config.MinVersion = tls.VersionTLS13
-		config.DynamicRecordSizingDisabled = true
-		config.SessionTicketsDisabled = true
-	}
-	return config
-}
-
-func startClientTLS(socket *socket, address string, config *tls.Config) (*tls.Conn, error) {
-	if config.ServerName == "" {
-		config = config.Clone()
-		config.ServerName, _, _ = net.SplitHostPort(address)
-	}
-	tlsConn := tls.Client(&recordReader{socket: socket}, config)
-	err := tlsConn.Handshake()
-	if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext {
-		return nil, newRefusal("the client is configured for TLS, but the server does not use TLS")
-	}
-	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
-		return nil, newRefusal("the server's certificate is not trusted: %v", err)
-	}
-	return tlsConn, err
-}
-
-// runClientHandshake authenticates both sides and returns the stream that carries the frames.
-func runClientHandshake(socket *socket, address string, options *PoolOptions) (stream io.ReadWriter, err error) {
-	credential := options.Credential
-	if credential.KeyID == "" || credential.Secret == "" {
-		return nil, newRefusal("missing credentials: an access key ID and its secret are required")
-	}
-	stream = socket
-	if options.TLS != nil {
-		if stream, err = startClientTLS(socket, address, options.TLS); err != nil {
-			return nil, err
-		}
-	}
-	hello := &protocol.Handshake{ClusterId: options.ClusterID, KeyId: credential.KeyID, Nonce: newNonce()}
-	challenge, err := exchangeHandshake(stream, hello)
-	if err != nil {
-		return nil, err
-	}
-	transcript, err := buildTranscript(stream, hello, challenge.Nonce)
-	if err != nil {
-		return nil, err
-	}
-	acceptance, err := exchangeHandshake(stream, &protocol.Handshake{Proof: computeProof(credential.Secret, clientProofLabel, transcript)})
-	if err != nil {
-		return nil, err
-	}
-	if !hmac.Equal(acceptance.Proof, computeProof(credential.Secret, serverProofLabel, transcript)) {
-		return nil, newRefusal("the server did not prove that it knows the secret of access key %q", credential.KeyID)
-	}
-	return stream, nil
-}
-
-// startServerTLS returns the stream for the rest of the handshake, or for its refusal.
-func startServerTLS(socket *socket, config *tls.Config) (io.ReadWriter, error) {
-	firstByte, err := socket.peekByte()
-	switch isTLS := firstByte == tlsHandshakeRecordType; {
-	case err != nil:
-		return socket, err
-	case isTLS && config == nil:
-		return socket, newRefusal("the client is configured for TLS, but the server does not use TLS")
-	case !isTLS && config != nil:
-		return socket, newRefusal("the server requires TLS, but the client has no CA certificate configured")
-	case !isTLS:
-		return socket, nil
-	}
-	tlsConn := tls.Server(&recordReader{socket: socket}, config)
-	return tlsConn, tlsConn.Handshake()
-}
-
-// verifyClient runs the server's handshake up to its last message, which it returns.
-func verifyClient(ctx context.Context, stream io.ReadWriter, clusterID string, getSecrets func(context.Context, string) ([]string, error)) (*protocol.Handshake, error) {
+// readHello returns the client's first message.
+func readHello(stream io.Reader, clusterID string) (*protocol.Handshake, error) {
 	hello, err := readHandshake(stream)
 	switch {
 	case err != nil:
@@ -201,10 +122,22 @@ func verifyClient(ctx context.Context, stream io.ReadWriter, clusterID string, g
 	case hello.KeyId == "" || len(hello.Nonce) != nonceBytes:
 		return nil, newRefusal("missing credentials: the handshake requires a key ID and a nonce of %d bytes", nonceBytes)
 	}
-	nonce := newNonce()
-	response, err := exchangeHandshake(stream, &protocol.Handshake{Nonce: nonce})
-	if err != nil {
-		return nil, err
+	return hello, nil
+}
+
+// verifyClient runs the server's handshake from hello up to its last message, which it returns.
+func verifyClient(
+	ctx context.Context, stream io.ReadWriter, hello *protocol.Handshake,
+	getSecrets func(context.Context, string) ([]string, error),
+) (acceptance *protocol.Handshake, err error) {
+	var nonce []byte
+	response := hello
+	if !usesShortHandshake(stream) {
+		nonce = newNonce()
+		response, err = exchangeHandshake(stream, &protocol.Handshake{Nonce: nonce})
+		if err != nil {
+			return nil, err
+		}
 	}
 	transcript, err := buildTranscript(stream, hello, nonce)
 	if err != nil {

@@ -94,7 +94,10 @@ func FuzzHandshake(f *testing.F) {
 			io.Reader
 			io.Writer
 		}{bytes.NewReader(data), io.Discard}
-		_, err := verifyClient(t.Context(), stream, testClusterID, getTestSecrets)
+		hello, err := readHello(stream, testClusterID)
+		if err == nil {
+			_, err = verifyClient(t.Context(), stream, hello, getTestSecrets)
+		}
 		require.Error(t, err, "input that cannot depend on the server's nonce was accepted")
 	})
 }

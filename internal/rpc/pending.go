@@ -15,6 +15,7 @@ type Pending struct {
 	frame        frame
 	method       protocol.Method
 	isBackground bool
+	isEmbeddable bool
 	response     Message
 	done         func(payload *buffer.Buffer, err error)
 	events       chan<- struct{}

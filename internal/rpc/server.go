@@ -35,6 +35,9 @@ type ServerOptions struct {
 	ClusterID string
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
+	// TicketSecrets let servers resume each other's TLS sessions; the first encrypts new tickets. Clients trust a
+	// server that resumes, so only those who may know every key's secret may know these.
+	TicketSecrets []string
 	// GetSecrets returns the valid secrets of a key. No secrets or an UNAUTHENTICATED
 	// error refuses the client; any other error tells it to try again.
 	GetSecrets func(ctx context.Context, keyID string) ([]string, error)
@@ -80,7 +83,7 @@ type Server struct {
 
 // NewServer returns a server without handlers or listeners.
 func NewServer(options ServerOptions) *Server {
-	options.TLS = prepareTLS(options.TLS)
+	options.TLS = prepareServerTLS(options.TLS, options.TicketSecrets)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.MaxConnections = cmp.Or(options.MaxConnections, defaultMaxConnections)
 	options.MaxMemoryBytes = cmp.Or(options.MaxMemoryBytes, defaultMaxMemoryBytes)

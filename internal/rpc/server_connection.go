@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,7 @@ type serverConnection struct {
 	drained  chan struct{}
 
 	// Owned by the read goroutine.
+	embeddedCall  *prefix
 	isCorked      bool
 	keepAliveTime time.Time
 	arrival       arrival
@@ -89,7 +91,7 @@ func (c *serverConnection) runHandshake() error {
 	stream, err := startServerTLS(c.socket, options.TLS)
 	var acceptance *protocol.Handshake
 	if err == nil {
-		acceptance, err = verifyClient(ctx, stream, options.ClusterID, c.getSecrets)
+		acceptance, err = c.authenticateClient(ctx, stream)
 	}
 	if err == nil {
 		err = c.server.admitConnection(c)
@@ -97,6 +99,9 @@ func (c *serverConnection) runHandshake() error {
 	if err != nil {
 		if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal {
 			_ = writeHandshake(stream, &protocol.Handshake{Error: refusal})
+			if getTLSState(stream).DidResume {
+				c.discardInput()
+			}
 		}
 		return err
 	}
@@ -111,6 +116,29 @@ func (c *serverConnection) runHandshake() error {
 	err = c.socket.SetDeadline(time.Time{})
 	c.sender.start(c.socket, stream)
 	return err
+}
+
+// authenticateClient returns the last message of the handshake.
+func (c *serverConnection) authenticateClient(ctx context.Context, stream io.ReadWriter) (*protocol.Handshake, error) {
+	hello, err := readHello(stream, c.server.options.ClusterID)
+	if err != nil {
+		return nil, err
+	}
+	if hello.CallId != 0 {
+		// A method has 16 bits, as in a frame.
+		c.embeddedCall = &prefix{kind: kindRequest, method: protocol.Method(uint16(hello.Method)), callID: hello.CallId}
+	}
+	return verifyClient(ctx, stream, hello, c.getSecrets)
+}
+
+// readPrefix returns the prefix of the handshake's call, if any, and then those of the frames.
+func (c *serverConnection) readPrefix() (prefix, error) {
+	embeddedCall := c.embeddedCall
+	if embeddedCall == nil {
+		return c.reader.readPrefix()
+	}
+	c.embeddedCall = nil
+	return *embeddedCall, nil
 }
 
 // getSecrets records the key first, so that a concurrent revocation either refuses or closes the connection.
@@ -129,16 +157,22 @@ func (c *serverConnection) serve() {
 	if violation, isViolation := errors.AsType[*protocol.Error](err); isViolation {
 		c.server.logWarning("closing connection", "remote_address", c.socket.RemoteAddr(), "key_id", c.keyID, "error", err)
 		c.send(newControlFrame(kindClose, violation), flushAsync)
-		_ = c.socket.SetReadDeadline(time.Now().Add(closeLinger))
-		_ = c.reader.discardBody(prefix{messageBytes: MaxMessageBytes, payloadBytes: MaxPayloadBytes})
+		c.discardInput()
 	}
+}
+
+// discardInput waits up to closeLinger for the peer to close. Closing with unread input would reset the
+// connection, and the peer might not receive the reason.
+func (c *serverConnection) discardInput() {
+	_ = c.socket.SetReadDeadline(time.Now().Add(closeLinger))
+	_, _ = io.CopyN(io.Discard, c.socket, MaxMessageBytes+MaxPayloadBytes)
 }
 
 func (c *serverConnection) serveFrame() error {
 	if err := c.waitForReplyRoom(); err != nil {
 		return err
 	}
-	p, err := c.reader.readPrefix()
+	p, err := c.readPrefix()
 	switch {
 	case err != nil:
 		return err

@@ -52,7 +52,7 @@ type socket struct {
 	writeCount    int
 	writeErrno    syscall.Errno
 
-	// After the handshake, Write only appends to staged, so TLS never blocks and a batch of records takes one system call.
+	// With isStaging, Write only appends to staged, so TLS never blocks and a batch of records takes one system call.
 	isStaging   bool
 	stagedMutex sync.Mutex
 	staged      *buffer.Buffer
@@ -214,7 +214,16 @@ func (s *socket) writeBlocking(data []byte) error {
 	return err
 }
 
-// Write blocks during the handshake, and afterwards appends to the staged bytes.
+// flushStaged writes the staged bytes. It must not be used once a sender has started.
+func (s *socket) flushStaged() {
+	staged := s.takeStaged()
+	if staged != nil {
+		_, _ = s.Conn.Write(staged.Bytes) // The next read reports a failed connection.
+		staged.Release()
+	}
+}
+
+// Write blocks or, with isStaging, appends to the staged bytes.
 func (s *socket) Write(data []byte) (int, error) {
 	if !s.isStaging {
 		return s.Conn.Write(data)

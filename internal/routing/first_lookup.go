@@ -1,0 +1,37 @@
+package routing
+
+import (
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// routeFirstLookup returns nil, except for a shard's first lookup while its leader is not connected. It then dials
+// the leader and returns a route over the connected metadata servers: forwarding takes fewer round trips than dialing.
+func (r *Router) routeFirstLookup(cache *leaderCache) *protocol.LookupRoute {
+	if cache.hasRoutedLookup.Load() {
+		return nil
+	}
+	cache.hasRoutedLookup.Store(true)
+	view := r.View()
+	leaderAddress := r.getUsableLeader(cache)
+	if (leaderAddress == "") || r.pool.IsConnected(leaderAddress) || (view.Settings().GetRevision() < protocol.Revision1) {
+		return nil
+	}
+	seeds := r.options.MetadataAddresses
+	if (len(seeds) <= maxPreconnectedSeeds) && slices.Contains(seeds, leaderAddress) {
+		return nil // Its handshake began with that of the first connection.
+	}
+	r.pool.Connect(leaderAddress)
+	route := &protocol.LookupRoute{}
+	for _, node := range view.Nodes() {
+		switch {
+		case (node.Role != protocol.Role_ROLE_METADATA) || (node.State == protocol.State_STATE_REMOVED):
+		case node.Address == leaderAddress:
+			route.LeaderNodeId = node.Id
+		case r.pool.IsConnected(node.Address):
+			route.NodeIds = append(route.NodeIds, node.Id)
+		}
+	}
+	return route
+}
