@@ -86,6 +86,7 @@ type Server struct {
 	lookupQueue     lookupQueue
 	forwarding      lookupForwarding
 	readSessions    *readSessions
+	swaps           swapScheduler
 	waiterCount     atomic.Int64
 	deleteSlots     *semaphore.Weighted
 	deletingDiskIDs sync.Map

@@ -33,6 +33,9 @@ func decodeDeadline(callID uint64) time.Time {
 	return time.Now().Add(time.Duration(timeoutMs) * time.Millisecond)
 }
 
+// GetDeadline returns the time at which the caller stops waiting, or the zero time.
+func (c *Call) GetDeadline() time.Time { return c.deadline }
+
 // CheckDeadline returns an error that implies no effect if the caller no longer waits for the answer, because its
 // timeout has passed or its connection has closed. A handler calls it when the request leaves a queue.
 func (c *Call) CheckDeadline() error {
