@@ -13,12 +13,17 @@ import (
 // admitOperation precedes the first request of an operation. See admission.Limiter.AdmitOperation.
 func (c *Client) admitOperation(ctx context.Context, t target, plan admission.Plan) (admission.Step, error) {
 	step, err := c.limiter.AdmitOperation(ctx, c.router.GetLeaderAddress(c.getShardID(t)), plan)
-	if errors.Is(err, admission.ErrOverloaded) {
-		err = &remoteError{message: err.Error(), causes: []error{ErrOverloaded}}
-	} else if err != nil {
-		err = convertError(ctx, fmt.Errorf("wait for congested servers: %w", err), ErrUnavailable)
+	return step, convertAdmissionError(ctx, err)
+}
+
+func convertAdmissionError(ctx context.Context, err error) error {
+	if err == nil {
+		return nil
 	}
-	return step, err
+	if errors.Is(err, admission.ErrOverloaded) {
+		return &remoteError{message: err.Error(), causes: []error{ErrOverloaded}}
+	}
+	return convertError(ctx, fmt.Errorf("wait for congested servers: %w", err), ErrUnavailable)
 }
 
 // admitWrite lets the commit of staged content pass at once. Any other write is a new operation.

@@ -129,6 +129,10 @@ func mergeShardPages[Entry any](ctx context.Context, c *Client, bucketID uint32,
 ) (entries []Entry, isTruncated bool, err error) {
 	ctx, cancel := c.limitStep(ctx)
 	defer cancel()
+	step, err := c.limiter.AdmitListing(ctx)
+	if err != nil {
+		return nil, false, convertAdmissionError(ctx, err)
+	}
 	allShardIDs := make([]uint32, c.getSettings().ShardCount)
 	for index := range allShardIDs {
 		allShardIDs[index] = uint32(index)
@@ -152,6 +156,7 @@ func mergeShardPages[Entry any](ctx context.Context, c *Client, bucketID uint32,
 		}
 		return page.redirects, nil
 	})
+	endStep(step, 0, err)
 	if err != nil {
 		return nil, false, convertError(ctx, err, ErrUnavailable)
 	}

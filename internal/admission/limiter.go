@@ -2,7 +2,8 @@
 //
 // The queue of an overloaded server is usually in the network or in socket buffers, where the server cannot see it,
 // and a refusal would cost as many packets as an answer. So each client has a Limiter, which infers that queue
-// from the latency of its own requests and holds back new operations. docs/overload.md describes the design.
+// from the latency of its own requests and holds back new operations.
+// The queues that a server can see are each a Queue. docs/overload.md describes the design.
 package admission
 
 import (
@@ -17,6 +18,9 @@ const (
 	storageResource = "storage"
 	// closedLoopKeyID names the queue of the operations with WithClosedLoop. It is not a valid access key ID.
 	closedLoopKeyID = "closed loop"
+	// listingResource is the name of the window for listings, each of which loads every metadata server.
+	listingResource = "listing"
+	minListingLimit = 2
 	// minStorageLimit is the lower bound of the storage window, through which every get and put passes.
 	minStorageLimit = 8
 	// sweepInterval is the time between two checks of the waiting operations.
@@ -30,8 +34,8 @@ var ErrOverloaded = errors.New("this client starts operations faster than the cl
 
 // Limiter holds a congestion window for each resource that one client uses. It is safe for concurrent use.
 type Limiter struct {
-	getMinLimit func() int
-	timeout     time.Duration
+	getShare func() int
+	timeout  time.Duration
 
 	mutex   sync.Mutex
 	windows map[string]*window
@@ -42,18 +46,10 @@ type Limiter struct {
 	isSweepScheduled bool
 }
 
-// waiter is an operation in a window's queue.
-type waiter struct {
-	startTime time.Time
-	entry     queueEntry
-	// result receives nil with a slot, or ErrOverloaded, when the waiter is removed from the queue.
-	result chan error
-}
-
-// NewLimiter returns a Limiter whose windows shrink to no less than getMinLimit, which must not block.
+// NewLimiter returns a Limiter whose windows shrink to no less than getShare, which must not block.
 // timeout bounds the wait of an operation whose context has no deadline.
-func NewLimiter(getMinLimit func() int, timeout time.Duration) *Limiter {
-	return &Limiter{getMinLimit: getMinLimit, timeout: timeout, windows: map[string]*window{}}
+func NewLimiter(getShare func() int, timeout time.Duration) *Limiter {
+	return &Limiter{getShare: getShare, timeout: timeout, windows: map[string]*window{}}
 }
 
 type keyIDKey struct{}
@@ -116,6 +112,11 @@ func (l *Limiter) AdmitOperation(ctx context.Context, leaderAddress string, plan
 	return step, nil
 }
 
+// AdmitListing is AdmitOperation for one page of a listing.
+func (l *Limiter) AdmitListing(ctx context.Context) (Step, error) {
+	return l.AdmitOperation(ctx, listingResource, MetadataOnly)
+}
+
 // StartCommit returns the step that commits staged fragments. It never waits, so it has priority over new operations.
 func (l *Limiter) StartCommit(leaderAddress string) Step {
 	if leaderAddress == "" {
@@ -143,13 +144,20 @@ func (l *Limiter) takeSlot(resource string) *window {
 func (l *Limiter) getWindowLocked(resource string) *window {
 	w := l.windows[resource]
 	if w == nil {
-		w = newWindow()
-		if resource == storageResource {
-			w.minLimit = minStorageLimit
-		}
+		w = newWindow(resource)
 		l.windows[resource] = w
 	}
 	return w
+}
+
+func (l *Limiter) getMinLimit(resource string) int {
+	switch resource {
+	case listingResource:
+		return minListingLimit
+	case storageResource:
+		return max(l.getShare(), minStorageLimit)
+	}
+	return l.getShare()
 }
 
 // acquireSlotLocked releases the mutex while it waits. After an error the window is nil.
@@ -161,11 +169,10 @@ func (l *Limiter) acquireSlotLocked(ctx context.Context, resource string) (*wind
 		return w, nil
 	}
 	keyID, _ := ctx.Value(keyIDKey{}).(string)
-	queued := &waiter{startTime: time.Now(), result: make(chan error, 1)}
 	if ctx.Value(closedLoopKey{}) != nil {
 		keyID = closedLoopKeyID
 	}
-	queued.entry = w.waiters.pushValue(keyID, queued)
+	queued := w.waiters.addWaiter(keyID)
 	l.scheduleSweepLocked()
 	l.mutex.Unlock()
 	err := l.waitForSlot(ctx, w, queued)
@@ -183,18 +190,7 @@ func (l *Limiter) waitForSlot(ctx context.Context, w *window, queued *waiter) er
 		ctx, cancel = context.WithTimeout(ctx, l.timeout)
 		defer cancel()
 	}
-	select {
-	case err := <-queued.result:
-		return err
-	case <-ctx.Done():
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(queued.result) > 0 {
-		return <-queued.result
-	}
-	w.waiters.removeEntry(queued.entry)
-	return ctx.Err()
+	return w.waiters.waitForResult(ctx, &l.mutex, queued)
 }
 
 // RecordAnswer ends a step that the servers answered, and that transferred byteCount bytes.
@@ -207,7 +203,7 @@ func (s Step) RecordAnswer(byteCount int) {
 	latency := now.Sub(s.startTime) / time.Duration(max(byteCount/sampleBytes, 1))
 	s.limiter.mutex.Lock()
 	defer s.limiter.mutex.Unlock()
-	s.sampled.recordSample(s.startTime, now, latency, s.limiter.getMinLimit())
+	s.sampled.recordSample(s.startTime, now, latency, s.limiter.getMinLimit(s.sampled.resource))
 	s.releaseSlotsLocked()
 }
 

@@ -25,11 +25,11 @@ const (
 
 // window is the congestion window of one resource. Limiter.mutex guards it.
 type window struct {
+	resource string
 	// limit bounds stepCount when an operation is admitted. Later steps of an admitted operation may exceed it.
 	limit     float64
-	minLimit  int
 	stepCount int
-	waiters   fairQueue[*waiter]
+	waiters   waiterQueue
 
 	// baseLatency is the lowest latency of any step. It estimates the latency without a queue.
 	baseLatency time.Duration
@@ -48,7 +48,9 @@ type round struct {
 	maxStepCount int
 }
 
-func newWindow() *window { return &window{limit: unlimited, baseLatency: math.MaxInt64} }
+func newWindow(resource string) *window {
+	return &window{resource: resource, limit: unlimited, baseLatency: math.MaxInt64}
+}
 
 func (w *window) hasFreeSlot() bool { return float64(w.stepCount+1) <= w.limit }
 
@@ -62,8 +64,7 @@ func (w *window) expireLimit() {
 // recordSample takes the latency of a step that stepCount still includes.
 func (w *window) recordSample(startTime, now time.Time, latency time.Duration, minLimit int) {
 	w.baseLatency = min(w.baseLatency, latency)
-	// A commit takes about twice the round trips of the fastest lookup.
-	targetLatency := 2*w.baseLatency + targetDelay
+	targetLatency := w.baseLatency + targetDelay
 	if latency > targetLatency {
 		w.expiryTime = now.Add(min(max(expiryFactor*now.Sub(startTime), minExpiryDelay), maxExpiryDelay))
 	}
@@ -92,7 +93,7 @@ func (w *window) decreaseLimit(now time.Time, latencyRatio float64, minLimit int
 		return
 	}
 	factor := min(max(1/latencyRatio, 0.5), 0.9)
-	w.limit = max(factor*min(w.limit, float64(w.round.maxStepCount)), float64(max(minLimit, w.minLimit)))
+	w.limit = max(factor*min(w.limit, float64(w.round.maxStepCount)), float64(minLimit))
 	w.decreaseTime = now
 }
 
@@ -107,13 +108,13 @@ func (w *window) increaseLimit(latencyRatio float64) {
 func (w *window) admitWaiters() {
 	for (w.waiters.length > 0) && w.hasFreeSlot() {
 		w.stepCount++
-		w.waiters.popValue().result <- nil
+		w.waiters.admitNextWaiter()
 	}
 }
 
 func (w *window) getMaxWait(now time.Time) (maxWait time.Duration) {
 	for keyID := range w.waiters.queuesByKey {
-		oldest, _ := w.waiters.getOldestValue(keyID)
+		oldest, _ := w.waiters.getOldestWaiter(keyID)
 		maxWait = max(maxWait, now.Sub(oldest.startTime))
 	}
 	return maxWait
@@ -123,12 +124,11 @@ func (w *window) getMaxWait(now time.Time) (maxWait time.Duration) {
 func (w *window) refuseWaiters(maxStartTime time.Time) {
 	for keyID := range w.waiters.queuesByKey {
 		for keyID != closedLoopKeyID {
-			oldest, keyLength := w.waiters.getOldestValue(keyID)
+			oldest, keyLength := w.waiters.getOldestWaiter(keyID)
 			if (keyLength == 0) || oldest.startTime.After(maxStartTime) {
 				break
 			}
-			w.waiters.removeEntry(oldest.entry)
-			oldest.result <- ErrOverloaded
+			w.waiters.removeWaiter(oldest, ErrOverloaded)
 		}
 	}
 }

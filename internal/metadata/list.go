@@ -5,9 +5,12 @@ import (
 	"cmp"
 	"container/heap"
 	"context"
+	"runtime"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -16,6 +19,17 @@ import (
 
 // maxListResponseBytes exceeds MaxListEntries entries with the longest key and ETag.
 const maxListResponseBytes = 2 << 20
+
+// newListingQueue leaves half of the processors to Raft, commits and lookups. One page
+// with a delimiter can take a seek for each of 1,000 prefixes in each shard.
+func newListingQueue() *admission.Queue {
+	return &admission.Queue{
+		Description: "listings", MaxActiveCount: max(processorCount/2, 1), MaxQueuedCount: 4096, MaxDelay: 5 * time.Second,
+	}
+}
+
+// processorCount is read before parallelism.Adjust can lower GOMAXPROCS.
+var processorCount = runtime.GOMAXPROCS(0)
 
 // beginListing checks a listing request and confirms its shards. It may reorder shardIDs.
 func (s *Server) beginListing(ctx context.Context, call *rpc.Call, bucketID uint32, shardIDs []uint32, limit uint32, keyFieldSizes ...int) ([]shardRead, []*protocol.Redirect, error) {
@@ -38,20 +52,9 @@ func (s *Server) handleListObjects(ctx context.Context, call *rpc.Call, request 
 		return nil, err
 	}
 	response := &protocol.ListObjectsResponse{Redirects: redirects}
-	var iterators []*shard.ObjectIterator
-	for _, read := range reads {
-		var iterator *shard.ObjectIterator
-		if iterator, err = read.machine.NewObjectIterator(s.host.DB(), request.BucketId, request.Prefix); err != nil {
-			break
-		}
-		iterators = append(iterators, iterator)
-	}
-	if err == nil {
-		response.Entries, response.IsTruncated = mergeObjects(iterators, request)
-	}
-	for _, iterator := range iterators {
-		err = cmp.Or(err, iterator.Close())
-	}
+	err = s.listings.RunRequest(ctx, call, func(slot *admission.Slot) error {
+		return s.listObjects(reads, request, response, func() error { return slot.YieldIfDue(ctx) })
+	})
 	err = checkResults(reads, err)
 	if err == nil && request.ReaderId != 0 {
 		s.readSessions.recordListing(request, response.Entries)
@@ -59,9 +62,33 @@ func (s *Server) handleListObjects(ctx context.Context, call *rpc.Call, request 
 	return response, err
 }
 
+// listObjects fills response. It calls yield between entries, and stops if that fails.
+func (s *Server) listObjects(
+	reads []shardRead, request *protocol.ListObjectsRequest, response *protocol.ListObjectsResponse, yield func() error,
+) (err error) {
+	var iterators []*shard.ObjectIterator
+	for _, read := range reads {
+		var iterator *shard.ObjectIterator
+		iterator, err = read.machine.NewObjectIterator(s.host.DB(), request.BucketId, request.Prefix)
+		if err != nil {
+			break
+		}
+		iterators = append(iterators, iterator)
+	}
+	if err == nil {
+		response.Entries, response.IsTruncated, err = mergeObjects(iterators, request, yield)
+	}
+	for _, iterator := range iterators {
+		err = cmp.Or(err, iterator.Close())
+	}
+	return err
+}
+
 // mergeObjects returns the first entries of the merged iterators. It decodes only the objects that it returns,
 // and skips the keys under a common prefix with one seek per shard that has any.
-func mergeObjects(iterators []*shard.ObjectIterator, request *protocol.ListObjectsRequest) (entries []*protocol.ListEntry, isTruncated bool) {
+func mergeObjects(
+	iterators []*shard.ObjectIterator, request *protocol.ListObjectsRequest, yield func() error,
+) (entries []*protocol.ListEntry, isTruncated bool, err error) {
 	merged := iteratorHeap(slices.DeleteFunc(slices.Clone(iterators), func(iterator *shard.ObjectIterator) bool {
 		return !iterator.SeekGE(request.Start)
 	}))
@@ -82,8 +109,12 @@ func mergeObjects(iterators []*shard.ObjectIterator, request *protocol.ListObjec
 		}
 		entries = append(entries, entry)
 		size += entry.SizeVT()
+		err = yield()
+		if err != nil {
+			return nil, false, err
+		}
 	}
-	return entries, len(merged) > 0
+	return entries, len(merged) > 0, nil
 }
 
 // iteratorHeap is a min-heap of positioned iterators.
@@ -116,11 +147,25 @@ func (s *Server) handleListUploads(ctx context.Context, call *rpc.Call, request 
 		return nil, err
 	}
 	response := &protocol.ListUploadsResponse{Redirects: redirects}
+	err = s.listings.RunRequest(ctx, call, func(slot *admission.Slot) error {
+		return s.listUploads(reads, request, response, func() error { return slot.YieldIfDue(ctx) })
+	})
+	return response, err
+}
+
+// listUploads is listObjects for uploads. It calls yield between shards.
+func (s *Server) listUploads(
+	reads []shardRead, request *protocol.ListUploadsRequest, response *protocol.ListUploadsResponse, yield func() error,
+) error {
 	limit := int(min(request.Limit, protocol.MaxListEntries))
 	for _, read := range reads {
 		page, err := read.machine.ListUploads(s.host.DB(), request)
-		if err := read.checkResult(err); err != nil {
-			return nil, err
+		err = read.checkResult(err)
+		if err == nil {
+			err = yield()
+		}
+		if err != nil {
+			return err
 		}
 		uploads := slices.Concat(response.Uploads, page.Uploads)
 		slices.SortFunc(uploads, func(a, b *protocol.Upload) int {
@@ -129,5 +174,5 @@ func (s *Server) handleListUploads(ctx context.Context, call *rpc.Call, request 
 		response.Uploads = uploads[:min(len(uploads), limit)]
 		response.IsTruncated = response.IsTruncated || page.IsTruncated || len(uploads) > limit
 	}
-	return response, nil
+	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/agent"
 	"github.com/curlew-genomics/cpstore/internal/control"
 	"github.com/curlew-genomics/cpstore/internal/membership"
@@ -70,6 +71,8 @@ type Server struct {
 	shards  []*shardState
 	metrics metrics
 	repair  *repair.Service
+	// listings bounds the listings that run at a time.
+	listings *admission.Queue
 
 	announcer     announcer
 	isServing     atomic.Bool
@@ -149,6 +152,7 @@ func (s *Server) run() error {
 		return err
 	}
 	s.host = host
+	s.listings = newListingQueue()
 	for shardID := range s.options.Router.View().Settings().ShardCount {
 		s.shards = append(s.shards, s.getShardState(shardID))
 	}

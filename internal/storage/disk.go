@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -20,6 +21,8 @@ import (
 const (
 	maxActiveReadCount = 32
 	maxQueuedReadCount = 4096
+	// maxReadDelay is long because a refusal may fail a download, and a hard disk queues large reads for seconds.
+	maxReadDelay = 10 * time.Second
 )
 
 // minReopenInterval separates the index rebuilds of a disk.
@@ -36,7 +39,7 @@ type disk struct {
 	store   atomic.Pointer[segment.Store]
 	// id caches the disk's ID in the map; 0 until it has been found.
 	id    atomic.Uint32
-	reads *admission
+	reads *admission.Queue
 
 	// backlog is the collector's latest summary.
 	backlog                     atomic.Pointer[backlog]
@@ -45,7 +48,10 @@ type disk struct {
 
 func newDisk(options *Options, path string) *disk {
 	d := &disk{options: options, logger: options.Logger.With("disk", path), path: path}
-	d.reads = newAdmission("reads of disk "+path, maxActiveReadCount, maxQueuedReadCount)
+	d.reads = &admission.Queue{
+		Description: "reads of disk " + path, MaxActiveCount: maxActiveReadCount,
+		MaxQueuedCount: maxQueuedReadCount, MaxDelay: maxReadDelay,
+	}
 	d.backlog.Store(&backlog{})
 	return d
 }

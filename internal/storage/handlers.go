@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -86,12 +87,8 @@ func (s *Server) readFragment(call *rpc.Call, request *protocol.ReadFragmentRequ
 			return
 		}
 	}
-	if err := d.reads.reserve(); err != nil {
-		call.Fail(err)
-		return
-	}
 	go func() {
-		err := d.reads.run(call.Context(), func() error {
+		err := d.reads.RunRequest(call.Context(), call, func(*admission.Slot) error {
 			// The client verifies every block, so a large read need not pass through this process.
 			if blocks.Count > maxInlineBlockCount && call.CanSendFile() {
 				if table, cached := store.Prefetch(id, blocks); cached != nil {
@@ -133,7 +130,9 @@ func (s *Server) deleteFragments(_ context.Context, _ *rpc.Call, request *protoc
 	return nil, d.store.Load().Delete(ids)
 }
 
-func (s *Server) checkFragments(ctx context.Context, _ *rpc.Call, request *protocol.CheckFragmentsRequest) (rpc.Message, error) {
+func (s *Server) checkFragments(
+	ctx context.Context, call *rpc.Call, request *protocol.CheckFragmentsRequest,
+) (rpc.Message, error) {
 	d, ids, err := s.parseBatch(request.DiskId, request.FragmentIds)
 	if err != nil {
 		return nil, err
@@ -141,7 +140,7 @@ func (s *Server) checkFragments(ctx context.Context, _ *rpc.Call, request *proto
 	store, checksums := d.store.Load(), make([]uint64, len(ids))
 	for i, id := range ids {
 		if request.VerifyData {
-			err = d.reads.reserveAndRun(ctx, func() error {
+			err = d.reads.RunRequest(ctx, call, func(*admission.Slot) error {
 				_, err := store.Verify(id)
 				return err
 			})

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/checksum"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/routing"
@@ -26,20 +27,25 @@ const (
 
 // rebuilder serves REBUILD_FRAGMENTS. Its rate limit counts the bytes that it stages.
 type rebuilder struct {
-	router    *routing.Router
-	transfer  *stripeio.Transfer
-	admission *admission
-	limiter   *rate.Limiter
+	router   *routing.Router
+	transfer *stripeio.Transfer
+	queue    *admission.Queue
+	limiter  *rate.Limiter
 }
 
 func newRebuilder(router *routing.Router) *rebuilder {
 	return &rebuilder{
 		router: router, transfer: stripeio.New(router), limiter: newByteLimiter(),
-		admission: newAdmission("rebuilds", maxActiveRebuildCount, maxQueuedRebuildCount),
+		queue: &admission.Queue{
+			Description: "rebuilds", MaxActiveCount: maxActiveRebuildCount,
+			MaxQueuedCount: maxQueuedRebuildCount, MaxDelay: rebuildTimeout,
+		},
 	}
 }
 
-func (r *rebuilder) rebuildFragments(ctx context.Context, _ *rpc.Call, request *protocol.RebuildFragmentsRequest) (rpc.Message, error) {
+func (r *rebuilder) rebuildFragments(
+	ctx context.Context, call *rpc.Call, request *protocol.RebuildFragmentsRequest,
+) (rpc.Message, error) {
 	if err := request.Stripe.Validate(); err != nil {
 		return nil, err
 	}
@@ -52,7 +58,7 @@ func (r *rebuilder) rebuildFragments(ctx context.Context, _ *rpc.Call, request *
 	}
 	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
 	defer cancel()
-	return nil, r.admission.reserveAndRun(ctx, func() error { return r.rebuild(ctx, request) })
+	return nil, r.queue.RunRequest(ctx, call, func(*admission.Slot) error { return r.rebuild(ctx, request) })
 }
 
 func (r *rebuilder) rebuild(ctx context.Context, request *protocol.RebuildFragmentsRequest) error {

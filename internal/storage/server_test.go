@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"strings"
 	"syscall"
@@ -180,27 +179,6 @@ func TestColdReadDoesNotBlockConnection(t *testing.T) {
 		n.requirePresent(other)
 		close(released)
 		require.NoError(t, <-result)
-	})
-}
-
-func TestAdmissionBoundsActiveAndQueuedRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limit, started := newAdmission("tests", 2, 1), make(chan struct{}, 3)
-		ctx, cancel := context.WithCancel(t.Context())
-		action := func() error {
-			started <- struct{}{}
-			<-ctx.Done()
-			return ctx.Err()
-		}
-		for range 3 {
-			go func() { _ = limit.reserveAndRun(ctx, action) }()
-		}
-		synctest.Wait()
-		require.Len(t, started, 2)
-		require.Equal(t, protocol.Code_OVERLOADED, protocol.GetCode(limit.reserve()))
-		cancel()
-		synctest.Wait()
-		require.NoError(t, limit.reserve())
 	})
 }
 

@@ -44,6 +44,8 @@ type batch struct {
 	pool      *rpc.Pool
 	tracker   *tracker
 	startedAt time.Time
+	// deadline, unless zero, lets servers drop the requests that are still queued then.
+	deadline time.Time
 	// requestBytes is the payload size of each call.
 	requestBytes int
 	delays       hedgeDelays
@@ -77,6 +79,7 @@ func (b *batch) start(view *clustermap.View, started *call, request rpc.Request)
 		return
 	}
 	started.nodeID = node.Id
+	request.Deadline = b.deadline
 	started.pending = b.pool.Start(node.Address, request, func(payload *buffer.Buffer, err error) { b.complete(started, payload, err) })
 }
 

@@ -1,6 +1,7 @@
 package stripeio
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -112,6 +113,8 @@ func (t *Transfer) newReading(stripe *protocol.Stripe, required fragmentSet, fir
 func (r *reading) readBlocks(ctx context.Context) ([]*buffer.Buffer, error) {
 	requestBytes := min(r.blockCount*checksum.BlockSize, r.stripe.FragmentSize()-r.firstBlock*checksum.BlockSize)
 	r.initialize(r.transfer.router.Pool(), &r.transfer.reads, r.required.getCount(), requestBytes)
+	deadline, _ := ctx.Deadline()
+	r.deadline = cmp.Or(deadline, r.startedAt.Add(r.transfer.Timeout))
 	err := r.run(ctx)
 	r.close()
 	if err == nil && r.required&^r.received != 0 {

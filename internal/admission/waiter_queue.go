@@ -1,0 +1,98 @@
+package admission
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+)
+
+// waiterQueue admits the waiters of one key in FIFO order, and the keys round-robin.
+// The zero value is empty. A mutex of its owner guards it.
+type waiterQueue struct {
+	// rotation lists the values of queuesByKey. The front is served next.
+	rotation list.List
+	// queuesByKey has no empty queue.
+	queuesByKey map[string]*keyQueue
+	length      int
+}
+
+type keyQueue struct {
+	keyID           string
+	waiters         list.List
+	rotationElement *list.Element
+}
+
+type waiter struct {
+	startTime time.Time
+	queue     *keyQueue
+	element   *list.Element
+	// result receives one value when the waiter leaves the queue. nil means that it has a slot.
+	result chan error
+}
+
+func (q *waiterQueue) addWaiter(keyID string) *waiter {
+	queue := q.queuesByKey[keyID]
+	if queue == nil {
+		if q.queuesByKey == nil {
+			q.queuesByKey = map[string]*keyQueue{}
+		}
+		queue = &keyQueue{keyID: keyID}
+		queue.rotationElement = q.rotation.PushBack(queue)
+		q.queuesByKey[keyID] = queue
+	}
+	added := &waiter{startTime: time.Now(), queue: queue, result: make(chan error, 1)}
+	added.element = queue.waiters.PushBack(added)
+	q.length++
+	return added
+}
+
+// addResumingWaiter adds a waiter that is the first of its key, and makes that key the last.
+func (q *waiterQueue) addResumingWaiter(keyID string) *waiter {
+	added := q.addWaiter(keyID)
+	added.queue.waiters.MoveToFront(added.element)
+	q.rotation.MoveToBack(added.queue.rotationElement)
+	return added
+}
+
+func (q *waiterQueue) removeWaiter(removed *waiter, result error) {
+	queue := removed.queue
+	queue.waiters.Remove(removed.element)
+	q.length--
+	if queue.waiters.Len() == 0 {
+		q.rotation.Remove(queue.rotationElement)
+		delete(q.queuesByKey, queue.keyID)
+	}
+	removed.result <- result
+}
+
+// admitNextWaiter requires that the queue is not empty.
+func (q *waiterQueue) admitNextWaiter() {
+	queue := q.rotation.Front().Value.(*keyQueue)
+	q.rotation.MoveToBack(queue.rotationElement)
+	q.removeWaiter(queue.waiters.Front().Value.(*waiter), nil)
+}
+
+// getOldestWaiter returns the first waiter of a key, or nil, and the number of its waiters.
+func (q *waiterQueue) getOldestWaiter(keyID string) (oldest *waiter, keyLength int) {
+	queue := q.queuesByKey[keyID]
+	if queue == nil {
+		return nil, 0
+	}
+	return queue.waiters.Front().Value.(*waiter), queue.waiters.Len()
+}
+
+// waitForResult returns the result of queued, or the error of ctx. The caller must not hold mutex, which guards q.
+func (q *waiterQueue) waitForResult(ctx context.Context, mutex *sync.Mutex, queued *waiter) error {
+	select {
+	case err := <-queued.result:
+		return err
+	case <-ctx.Done():
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	if len(queued.result) == 0 {
+		q.removeWaiter(queued, ctx.Err())
+	}
+	return <-queued.result
+}
