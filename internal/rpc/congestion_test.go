@@ -107,3 +107,23 @@ func TestShareIsDividedAmongKeysAndThenConnections(t *testing.T) {
 		require.Equal(t, sharedCallCount, pools[1].GetShare(), "idle connections must not count")
 	})
 }
+
+func TestTwoSlowServersDelayPingsToAThird(t *testing.T) {
+	runSimulated(t, ServerOptions{}, func(t *testing.T, f *fixture, network *simnet.Network) {
+		pool := f.newPool(t)
+		var servers []*fixture
+		for _, host := range []string{"first", "second", "third"} {
+			server := startFixture(t, network.Host(host), host+":1", false, ServerOptions{})
+			require.NoError(t, server.callEcho(pool))
+			servers = append(servers, server)
+		}
+		network.SetDefaultDelay(110 * time.Millisecond)
+		for index, server := range servers {
+			require.NoError(t, server.callEcho(pool))
+			previousCount := getReceiveCount(pool, server.address)
+			time.Sleep(500 * time.Millisecond)
+			hasPong := getReceiveCount(pool, server.address) > previousCount
+			require.Equal(t, index < 2, hasPong)
+		}
+	})
+}
