@@ -39,6 +39,9 @@ func (f *fixture) runWithoutMounts(serverCount int, interval, duration time.Dura
 
 // Storage servers start once without their data_directory mounted, and later again with it.
 func TestWritesResumeAfterDataDirectoriesAreMountedAgain(t *testing.T) {
+	t.Run("3 servers in turn", func(t *testing.T) {
+		runSimulation(t, func(options *simcluster.Options) { options.StorageCount = 8 }, remountServersInTurn)
+	})
 	for _, absence := range []struct {
 		serverCount int
 		duration    time.Duration
@@ -58,6 +61,21 @@ func TestWritesResumeAfterDataDirectoriesAreMountedAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+func remountServersInTurn(t *testing.T, f *fixture) {
+	f.putFullStripes("before-", 20)
+	for _, storage := range f.ListNodes(config.RoleStorage)[:3] {
+		require.NoError(t, storage.Shutdown())
+		for _, fileSystem := range []*filesystem.Memory{filesystem.NewMemory(), storage.GetFileSystem()} {
+			storage.ReplaceDisk(fileSystem)
+			f.startNodes(storage)
+			time.Sleep(10 * time.Second)
+		}
+	}
+	time.Sleep(30 * time.Minute)
+	f.putFullStripes("after-", 1)
+	f.requireContents()
 }
 
 // The remount hides what was moved to the empty directories, which must therefore be at most m fragments of a stripe.
