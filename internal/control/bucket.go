@@ -169,9 +169,7 @@ func (d *draft) canReuseID(tombstone *protocol.Bucket) bool {
 // reconcileRecoveredBuckets allows for recovered shards that are older or newer than the draft.
 func (d *draft) reconcileRecoveredBuckets() {
 	for _, bucket := range d.Buckets {
-		if bucket.IsDeleted {
-			bucket.IsIdRetired = true
-		} else {
+		if !bucket.IsDeleted {
 			// This voids the seal of a deletion that the map has lost.
 			bucket.SealGeneration += d.Epoch
 		}

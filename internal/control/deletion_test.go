@@ -67,9 +67,14 @@ func TestDeletionIsRetriedAfterFailureButNotAfterRefusal(t *testing.T) {
 	require.False(t, isDeletionInProgress(f.Bucket(1)))
 }
 
-func TestNameDeletedBeforeRecoveryGetsNewID(t *testing.T) {
+func TestNameGetsNewIDIfARecoveredShardLacksItsSeal(t *testing.T) {
 	f := newBucketFixture(t, protocol.Revision1)
 	f.advanceDeletion(f.beginDeletion(0), roundSucceeded)
 	f.changeDraft((*draft).reconcileRecoveredBuckets)
+	f.changeDraft(func(d *draft) {
+		for _, hasSeal := range []bool{true, false, true} {
+			RetireUnsealedBuckets(d.ClusterMap, func(uint32, uint64) bool { return hasSeal })
+		}
+	})
 	require.EqualValues(t, 2, f.createRunsBucket().Id, "a recovered shard may still hold objects under ID 1")
 }

@@ -83,6 +83,16 @@ func AddRecoveredShard(
 	}
 }
 
+// RetireUnsealedBuckets retires the ID of each deleted bucket for which a shard's copy lacks the seal of that deletion.
+// Such a copy is older or newer than the map, and may hold objects that a new bucket must not expose.
+func RetireUnsealedBuckets(clusterMap *protocol.ClusterMap, hasSeal func(bucketID uint32, generation uint64) bool) {
+	for _, bucket := range clusterMap.Buckets {
+		if bucket.IsDeleted && !hasSeal(bucket.Id, bucket.SealGeneration) {
+			bucket.IsIdRetired = true
+		}
+	}
+}
+
 // AddRecoveredBuckets adds a bucket named recovered-ID for each ID up to highestID that the map lacks.
 // A new bucket would otherwise take such an ID, and expose the objects that the shards hold under it.
 func AddRecoveredBuckets(clusterMap *protocol.ClusterMap, highestID uint32) {

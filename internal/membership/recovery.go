@@ -208,6 +208,7 @@ func (r *recovery) buildStore(ctx context.Context) (err error) {
 		}
 		stats := machine.GetStats()
 		control.AddRecoveredShard(recoveredMap, shardID, getHorizonLowerBound(stats), stats.FencedDisks)
+		control.RetireUnsealedBuckets(recoveredMap, machine.HasSeal)
 		control.AddRecoveredBuckets(recoveredMap, machine.GetHighestBucketID())
 		r.Logger.Info("recovered a shard", "shard_id", shardID, "object_count", stats.ObjectCount)
 	}
