@@ -52,6 +52,13 @@ groups:
         annotations:
           summary: "A stripe needs {{ $value }} more machines or racks with free space."
           description: "Puts fail. Restart the storage servers that are down, free space, or add servers."
+      - alert: CpstoreShardsReadOnly
+        expr: max(cpstore_cluster_read_only_shards) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards refuse writes, because their ID horizon is ahead of the cluster's time."
+          description: "Correct the clocks if most are behind. If they were ahead, see Wall clock in docs/formats/shard.md."
       - alert: CpstoreRecoveryUnconfirmed
         expr: max(cpstore_cluster_unconfirmed_recovery_shards) > 0
         for: 15m

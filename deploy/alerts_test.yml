@@ -36,6 +36,16 @@ tests:
         eval_time: 16m
         exp_samples:
           - {labels: '{alertname="CpstoreClockSkew"}', value: 1}
+  - name: a shard is read-only
+    interval: 1m
+    input_series:
+      - {series: cpstore_cluster_map_epoch, values: 7x5}
+      - {series: cpstore_cluster_read_only_shards, values: 1x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="CpstoreShardsReadOnly"}', value: 1}
   - name: a divergence raises its alert at once
     interval: 1m
     input_series:

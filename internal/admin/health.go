@@ -98,8 +98,12 @@ func (s *Status) FormatStripeCount(stripeCount uint64) string {
 	return text + "+"
 }
 
-// DescribePutRefusal returns why a full stripe cannot be stored, or "" if it can.
+// DescribePutRefusal returns why puts are refused, or "" if they are not.
 func (s *Status) DescribePutRefusal() string {
+	if s.ReadOnlyShardCount > 0 {
+		return fmt.Sprintf("%d shards refuse writes: their ID horizon is ahead of the cluster's time",
+			s.ReadOnlyShardCount)
+	}
 	if s.Capacity.MissingFailureDomainCount == 0 {
 		return ""
 	}

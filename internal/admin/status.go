@@ -35,6 +35,8 @@ type Status struct {
 	UnconfirmedRecoveryShardCount uint32 `json:"unconfirmed_recovery_shard_count"`
 	// SearchingShardCount counts those of them that may yet find moved fragments on the reachable disks.
 	SearchingShardCount uint32 `json:"searching_shard_count"`
+	// ReadOnlyShardCount counts the shards that refuse writes because their ID horizon is in the future.
+	ReadOnlyShardCount uint32 `json:"read_only_shard_count"`
 	// Divergences has an element for each metadata replica whose state differs from another's.
 	Divergences []Divergence `json:"divergences,omitempty"`
 
@@ -198,6 +200,9 @@ func (s *Status) addGroup(view *clustermap.View, group *protocol.GroupStatus, un
 	s.ObjectCount += report.GetObjectCount()
 	s.ObjectBytes += report.GetObjectBytes()
 	s.Reclamation.QueuedDeleteCount += report.GetQueuedDeleteCount()
+	if report.GetIsReadOnly() {
+		s.ReadOnlyShardCount++
+	}
 	if view.Group(group.GroupId).HasUnconfirmedRecovery() {
 		s.UnconfirmedRecoveryShardCount++
 		if repair.GetIsSearching() || !isCountCurrent(group, unreachableDisksHash) {

@@ -54,6 +54,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		{"uncounted_shards", "Shards whose degraded stripes are not yet counted.", float64(status.UncountedShardCount)},
 		{"missing_failure_domains", "Machines or racks with free space that must be added before a put can succeed.",
 			float64(status.Capacity.MissingFailureDomainCount)},
+		{"read_only_shards", "Shards whose ID horizon is in the future.", float64(status.ReadOnlyShardCount)},
 		{"unconfirmed_recovery_shards", "Recovered shards that delete no fragment until an operator confirms.",
 			float64(status.UnconfirmedRecoveryShardCount)},
 		{"nodes", "Nodes that are not removed.", float64(len(status.Nodes))},

@@ -626,7 +626,9 @@ type GroupReport struct {
 	QueuedDeleteCount  uint64        `protobuf:"varint,8,opt,name=queued_delete_count,json=queuedDeleteCount,proto3" json:"queued_delete_count,omitempty"`
 	Repair             *RepairReport `protobuf:"bytes,9,opt,name=repair,proto3" json:"repair,omitempty"`
 	// Counts the shard's log entries and lookups. Only differences within one term have a meaning.
-	RequestCount  uint64 `protobuf:"varint,20,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	RequestCount uint64 `protobuf:"varint,20,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	// The shard's ID horizon is ahead of the cluster's time, so it refuses writes.
+	IsReadOnly    bool `protobuf:"varint,30,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +731,13 @@ func (x *GroupReport) GetRequestCount() uint64 {
 		return x.RequestCount
 	}
 	return 0
+}
+
+func (x *GroupReport) GetIsReadOnly() bool {
+	if x != nil {
+		return x.IsReadOnly
+	}
+	return false
 }
 
 // Activity holds a metadata server's counters since its process started.
@@ -1723,7 +1732,7 @@ const file_control_proto_rawDesc = "" +
 	"\x19oldest_unconfirmed_age_ms\x18\b \x01(\x04R\x16oldestUnconfirmedAgeMs\x12'\n" +
 	"\x0freclaimed_bytes\x18\t \x01(\x04R\x0ereclaimedBytes\x12+\n" +
 	"\x11unreclaimed_bytes\x18\n" +
-	" \x01(\x04R\x10unreclaimedBytes\"\x84\x03\n" +
+	" \x01(\x04R\x10unreclaimedBytes\"\xa6\x03\n" +
 	"\vGroupReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
@@ -1735,7 +1744,9 @@ const file_control_proto_rawDesc = "" +
 	"\fobject_bytes\x18\a \x01(\x04R\vobjectBytes\x12.\n" +
 	"\x13queued_delete_count\x18\b \x01(\x04R\x11queuedDeleteCount\x12-\n" +
 	"\x06repair\x18\t \x01(\v2\x15.cpstore.RepairReportR\x06repair\x12#\n" +
-	"\rrequest_count\x18\x14 \x01(\x04R\frequestCount\"\xb8\x01\n" +
+	"\rrequest_count\x18\x14 \x01(\x04R\frequestCount\x12 \n" +
+	"\fis_read_only\x18\x1e \x01(\bR\n" +
+	"isReadOnly\"\xb8\x01\n" +
 	"\bActivity\x12!\n" +
 	"\fcommit_count\x18\x01 \x01(\x04R\vcommitCount\x12!\n" +
 	"\flookup_count\x18\x02 \x01(\x04R\vlookupCount\x122\n" +

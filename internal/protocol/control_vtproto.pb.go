@@ -231,6 +231,7 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.QueuedDeleteCount = m.QueuedDeleteCount
 	r.Repair = m.Repair.CloneVT()
 	r.RequestCount = m.RequestCount
+	r.IsReadOnly = m.IsReadOnly
 	if rhs := m.ReplicaIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -936,6 +937,9 @@ func (this *GroupReport) EqualVT(that *GroupReport) bool {
 		return false
 	}
 	if this.RequestCount != that.RequestCount {
+		return false
+	}
+	if this.IsReadOnly != that.IsReadOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1957,6 +1961,18 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReadOnly {
+		i--
+		if m.IsReadOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.RequestCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestCount))
@@ -3155,6 +3171,9 @@ func (m *GroupReport) SizeVT() (n int) {
 	}
 	if m.RequestCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestCount))
+	}
+	if m.IsReadOnly {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5069,6 +5088,26 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReadOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReadOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
