@@ -73,10 +73,7 @@ func WithLogger(logger *slog.Logger) Option {
 
 // New returns a client. It connects on first use.
 func New(config Config, options ...Option) (*Client, error) {
-	c := &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), wallClock: config.WallClock, logger: slog.New(slog.DiscardHandler)}
-	if c.wallClock == nil {
-		c.wallClock = time.Now
-	}
+	c := &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), logger: slog.New(slog.DiscardHandler)}
 	c.memory.setLimit(DefaultMemoryLimit)
 	for _, option := range options {
 		option(c)
@@ -85,6 +82,7 @@ func New(config Config, options ...Option) (*Client, error) {
 	if c.router, err = config.NewRouter(c.logger); err != nil {
 		return nil, &Error{Operation: "create client", Err: fmt.Errorf("%w: %w", ErrInvalidArgument, err)}
 	}
+	c.wallClock = c.router.ReadTime
 	c.transfer = stripeio.New(c.router)
 	c.transfer.Timeout = c.timeout
 	c.limiter = admission.NewLimiter(c.router.Pool().GetShare, c.timeout)

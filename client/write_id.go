@@ -14,10 +14,10 @@ import (
 // with the same ID commits at most once, and returns the first outcome.
 type WriteID [16]byte
 
-// NewWriteID returns a new UUIDv7.
+// NewWriteID returns a new UUIDv7 with the machine's time.
 func NewWriteID() WriteID { return protocol.NewUUIDv7(time.Now()) }
 
-// NewWriteID returns a new UUIDv7 with a timestamp from Config.WallClock.
+// NewWriteID returns a new UUIDv7 with the cluster's time, or with Config.WallClock before the client's first call.
 func (c *Client) NewWriteID() WriteID { return protocol.NewUUIDv7(c.wallClock()) }
 
 // ParseWriteID parses a UUIDv7.

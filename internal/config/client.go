@@ -33,7 +33,7 @@ type Client struct {
 	Timeout time.Duration `toml:"-"`
 	// Dial replaces the TCP dialer.
 	Dial func(ctx context.Context, address string) (net.Conn, error) `toml:"-"`
-	// WallClock replaces time.Now for the timestamps in IDs and the validity of certificates.
+	// WallClock replaces time.Now. If it is wrong, IDs carry the cluster's time instead.
 	WallClock func() time.Time `toml:"-"`
 }
 
@@ -98,6 +98,7 @@ func (c Client) NewRouter(logger *slog.Logger) (*routing.Router, error) {
 		Credential:        rpc.Credential{KeyID: c.AccessKey, Secret: c.SecretKey},
 		TLS:               tlsConfig,
 		Network:           network,
+		WallClock:         c.WallClock,
 		Logger:            logger,
 	}), nil
 }

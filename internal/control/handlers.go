@@ -97,9 +97,30 @@ func (s *Service) getMap(ctx context.Context, call *rpc.Call, request *protocol.
 	if err != nil {
 		return nil, err
 	}
-	return s.publisher.publish(view).encodeDelta(request.KnownEpoch, call.KeyID())
+	reply, err := s.publisher.publish(view).encodeDelta(request.KnownEpoch, call.KeyID())
+	if err != nil {
+		return nil, err
+	}
+	s.addClusterTime(reply, call)
+	return reply, nil
 }
 
 func (s *Service) watchMap(ctx context.Context, call *rpc.Call, request *protocol.WatchMapRequest) (rpc.Message, error) {
-	return s.publisher.watch(ctx, request, call.KeyID())
+	reply, err := s.publisher.watch(ctx, request, call.KeyID())
+	if err != nil {
+		return nil, err
+	}
+	s.addClusterTime(reply, call)
+	return reply, nil
+}
+
+// addClusterTime skips nodes, which get the time from their heartbeats.
+func (s *Service) addClusterTime(reply *mapMessage, call *rpc.Call) {
+	if (s.options.ReadConfirmedTime == nil) || (call.KeyID() == protocol.NodeKeyID) {
+		return
+	}
+	now, isConfirmed := s.options.ReadConfirmedTime()
+	if isConfirmed {
+		reply.ClusterUnixMs = now.UnixMilli()
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/routing"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 const (
@@ -90,7 +89,7 @@ func (p *publisher) publish(view *clustermap.View) *publication {
 	return p.current
 }
 
-func (p *publisher) watch(ctx context.Context, request *protocol.WatchMapRequest, keyID string) (rpc.Message, error) {
+func (p *publisher) watch(ctx context.Context, request *protocol.WatchMapRequest, keyID string) (*mapMessage, error) {
 	timer := time.NewTimer(min(time.Duration(request.WaitMs)*time.Millisecond, maxWatchTimeout))
 	defer timer.Stop()
 	for {
@@ -106,7 +105,7 @@ func (p *publisher) watch(ctx context.Context, request *protocol.WatchMapRequest
 			if current.view != nil {
 				// This server's own epoch lets the watcher notice that the server is behind.
 				epoch := min(current.view.Epoch(), request.KnownEpoch)
-				return &protocol.ClusterMap{Epoch: epoch, BaseEpoch: epoch}, nil
+				return &mapMessage{ClusterMap: &protocol.ClusterMap{Epoch: epoch, BaseEpoch: epoch}}, nil
 			}
 		case <-ctx.Done():
 		case <-p.stopped:
@@ -116,7 +115,7 @@ func (p *publisher) watch(ctx context.Context, request *protocol.WatchMapRequest
 }
 
 // encodeDelta returns the changes after knownEpoch that keyID may see.
-func (p *publication) encodeDelta(knownEpoch uint64, keyID string) (rpc.Message, error) {
+func (p *publication) encodeDelta(knownEpoch uint64, keyID string) (*mapMessage, error) {
 	key := deltaKey{knownEpoch: min(knownEpoch, p.view.Epoch())}
 	switch accessKey := p.view.Key(keyID); {
 	case keyID == protocol.NodeKeyID:

@@ -30,8 +30,10 @@ type Options struct {
 	// GetStateMachine returns nil while this server hosts no replica of the control group.
 	GetStateMachine func() *StateMachine
 	WallClock       func() time.Time
-	Logger          *slog.Logger
-	Registerer      prometheus.Registerer
+	// ReadConfirmedTime, which may be nil, supplies the time that clients receive with the map.
+	ReadConfirmedTime func() (now time.Time, isConfirmed bool)
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 }
 
 // Service runs on every metadata server. It serves WATCH_MAP and, while the server leads the control group, all other control methods.

@@ -29,6 +29,8 @@ func (m *Member) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	registration.Go(func() { m.updateRegistration(ctx) })
+	stopDiscovery := m.startAddressDiscovery(ctx)
+	defer stopDiscovery()
 
 	changed, unsubscribe := m.options.Router.Subscribe()
 	defer unsubscribe()

@@ -92,12 +92,16 @@ func (m *Member) collectAnswers(ctx context.Context, answers map[uint32]witnessA
 
 func (m *Member) queryWitness(ctx context.Context, view *clustermap.View, node *protocol.Node) (witnessAnswer, bool) {
 	var peer protocol.GetGenesisResponse
-	if node.Role == protocol.Role_ROLE_METADATA && !m.callPeer(ctx, node.Address, protocol.Method_GET_GENESIS, &protocol.GetGenesisRequest{}, &peer) {
-		return witnessAnswer{}, false
+	address := m.options.Router.GetAddress(node)
+	if node.Role == protocol.Role_ROLE_METADATA {
+		hasAnswered := m.callPeer(ctx, address, protocol.Method_GET_GENESIS, &protocol.GetGenesisRequest{}, &peer)
+		if !hasAnswered {
+			return witnessAnswer{}, false
+		}
 	}
 	var response protocol.GetWitnessResponse
 	request := &protocol.GetWitnessRequest{StoreId: m.host.StoreID(), KnownEpoch: view.Epoch()}
-	if !m.callPeer(ctx, node.Address, protocol.Method_GET_WITNESS, request, &response) {
+	if !m.callPeer(ctx, address, protocol.Method_GET_WITNESS, request, &response) {
 		return witnessAnswer{}, false
 	}
 	if response.Changes != nil {

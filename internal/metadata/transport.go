@@ -18,12 +18,12 @@ type raftTransport struct {
 
 func (t raftTransport) Send(nodeID uint32, batch []byte) {
 	if node := t.router.View().Node(nodeID); node != nil {
-		t.pool.SendPaced(node.Address, protocol.Method_RAFT_MESSAGES, batch)
+		t.pool.SendPaced(t.router.GetAddress(node), protocol.Method_RAFT_MESSAGES, batch)
 	}
 }
 
 func (t raftTransport) IsReachable(nodeID uint32) bool {
-	return t.pool.IsResponsive(t.router.View().Node(nodeID).GetAddress())
+	return t.pool.IsResponsive(t.router.GetAddress(t.router.View().Node(nodeID)))
 }
 
 func (t raftTransport) SendSnapshotChunk(ctx context.Context, nodeID uint32, chunk []byte) error {
@@ -32,7 +32,7 @@ func (t raftTransport) SendSnapshotChunk(ctx context.Context, nodeID uint32, chu
 		return protocol.Errorf(protocol.Code_STALE_MAP, "node %d is not in the cluster map", nodeID)
 	}
 	request := rpc.Request{Method: protocol.Method_RAFT_SNAPSHOT, Payload: [][]byte{chunk}, IsBulk: true}
-	payload, err := t.pool.Call(ctx, node.Address, request)
+	payload, err := t.pool.Call(ctx, t.router.GetAddress(node), request)
 	payload.Release()
 	return err
 }
@@ -41,8 +41,8 @@ func (s *Server) handleRaftMessages(call *rpc.Call, probe *protocol.RoundTripPro
 	batch := call.Payload().Bytes
 	err := s.host.Receive(batch)
 	if err == nil && probe.ClockNs != 0 {
-		address := s.options.Router.View().Node(multiraft.GetSenderID(batch)).GetAddress()
-		s.transport.pool.ReceiveProbe(address, probe)
+		sender := s.options.Router.View().Node(multiraft.GetSenderID(batch))
+		s.transport.pool.ReceiveProbe(s.options.Router.GetAddress(sender), probe)
 	}
 	sendReply(call, nil, err)
 }

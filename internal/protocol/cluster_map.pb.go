@@ -147,7 +147,9 @@ type ClusterMap struct {
 	// dropped, except write-once ones. No delta has a lower base_epoch.
 	PrunedEpoch uint64 `protobuf:"varint,9,opt,name=pruned_epoch,json=prunedEpoch,proto3" json:"pruned_epoch,omitempty"`
 	// Differs between two clusters that formed under one cluster ID.
-	GenesisId     uint64 `protobuf:"fixed64,10,opt,name=genesis_id,json=genesisId,proto3" json:"genesis_id,omitempty"`
+	GenesisId uint64 `protobuf:"fixed64,10,opt,name=genesis_id,json=genesisId,proto3" json:"genesis_id,omitempty"`
+	// The cluster's time, in a reply to a client from a server that knows it. It is not part of the map.
+	ClusterUnixMs int64 `protobuf:"varint,11,opt,name=cluster_unix_ms,json=clusterUnixMs,proto3" json:"cluster_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +250,13 @@ func (x *ClusterMap) GetPrunedEpoch() uint64 {
 func (x *ClusterMap) GetGenesisId() uint64 {
 	if x != nil {
 		return x.GenesisId
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetClusterUnixMs() int64 {
+	if x != nil {
+		return x.ClusterUnixMs
 	}
 	return 0
 }
@@ -972,7 +981,7 @@ type Bucket struct {
 	DeletionEpoch uint64 `protobuf:"varint,11,opt,name=deletion_epoch,json=deletionEpoch,proto3" json:"deletion_epoch,omitempty"`
 	// The epoch at which a deletion was last refused because the bucket was not empty.
 	RefusalEpoch uint64 `protobuf:"varint,12,opt,name=refusal_epoch,json=refusalEpoch,proto3" json:"refusal_epoch,omitempty"`
-	// A tombstone from before a recovery. Recovered shards may hold its objects, so the name gets a new ID.
+	// A tombstone whose seal a recovered shard lacked. That shard may hold its objects, so the name gets a new ID.
 	IsIdRetired   bool `protobuf:"varint,13,opt,name=is_id_retired,json=isIdRetired,proto3" json:"is_id_retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1362,7 +1371,7 @@ var File_cluster_map_proto protoreflect.FileDescriptor
 
 const file_cluster_map_proto_rawDesc = "" +
 	"\n" +
-	"\x11cluster_map.proto\x12\acpstore\"\xf7\x02\n" +
+	"\x11cluster_map.proto\x12\acpstore\"\x9f\x03\n" +
 	"\n" +
 	"ClusterMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -1377,7 +1386,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\fpruned_epoch\x18\t \x01(\x04R\vprunedEpoch\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\n" +
-	" \x01(\x06R\tgenesisId\"\xbe\x05\n" +
+	" \x01(\x06R\tgenesisId\x12&\n" +
+	"\x0fcluster_unix_ms\x18\v \x01(\x03R\rclusterUnixMs\"\xbe\x05\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +

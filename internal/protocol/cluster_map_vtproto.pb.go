@@ -30,6 +30,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.Settings = m.Settings.CloneVT()
 	r.PrunedEpoch = m.PrunedEpoch
 	r.GenesisId = m.GenesisId
+	r.ClusterUnixMs = m.ClusterUnixMs
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -459,6 +460,9 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 		return false
 	}
 	if this.GenesisId != that.GenesisId {
+		return false
+	}
+	if this.ClusterUnixMs != that.ClusterUnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -959,6 +963,11 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterUnixMs))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.GenesisId != 0 {
 		i -= 8
@@ -2033,6 +2042,9 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if m.GenesisId != 0 {
 		n += 9
 	}
+	if m.ClusterUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2720,6 +2732,25 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 			}
 			m.GenesisId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterUnixMs", wireType)
+			}
+			m.ClusterUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

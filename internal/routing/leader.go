@@ -169,7 +169,7 @@ func (r *Router) listCandidates(groupID uint32) []string {
 	if view := r.View(); view != nil {
 		for _, replica := range view.Group(groupID).GetReplicas() {
 			if node := view.Node(replica.NodeID()); node != nil {
-				addresses = append(addresses, node.Address)
+				addresses = append(addresses, r.GetAddress(node))
 			}
 		}
 	}

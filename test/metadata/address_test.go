@@ -1,0 +1,55 @@
+package metadata_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/config"
+)
+
+func TestMetadataServersChangeAddressesAtOnce(t *testing.T) {
+	for _, movedCount := range []int{2, 3} {
+		t.Run(fmt.Sprint(movedCount, " of 3"), func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) { changeMetadataAddresses(t, f, movedCount) })
+		})
+	}
+}
+
+func changeMetadataAddresses(t *testing.T, f *fixture, movedCount int) {
+	f.putObjects()
+	nodes := append(f.listMetadataNodes(), f.ListNodes(config.RoleStorage)...)
+	powerOffNodes(nodes)
+	var addresses []string
+	for index, node := range f.listMetadataNodes() {
+		if index < movedCount {
+			node.Config.Address = node.Config.Name + ":7999"
+			node.Config.ListenAddress = node.Config.Address
+		}
+		addresses = append(addresses, node.Config.Address)
+	}
+	for _, node := range nodes {
+		node.Config.MetadataAddresses = addresses
+	}
+	f.startNodes(nodes...)
+
+	clientConfig := f.NewClientConfig("client")
+	clientConfig.MetadataAddresses = addresses
+	router, err := clientConfig.NewRouter(nil)
+	require.NoError(t, err)
+	defer router.Close()
+	_, err = admin.WaitUntilHealthy(f.newContext(time.Minute), router)
+	require.NoError(t, err)
+	for _, node := range f.listMetadataNodes() {
+		require.Equal(t, node.Config.Address, router.View().NodeByName(node.Config.Name).Address)
+	}
+	f.store, err = client.New(clientConfig)
+	require.NoError(t, err)
+	defer f.store.Close()
+	f.requireContents()
+	f.putObjects()
+}
