@@ -24,7 +24,8 @@ A bucket is empty when it is deleted, so the reused ID could expose only its upl
 numbered by log index, so one index per bucket hides them. Readers that were open must finish, so versions are hidden
 only from access keys that are newer than the latest deletion.
 
-After `recover`, a shard can be older than the map and still hold a deleted bucket's objects. Those IDs are not reused.
+After `recover`, a shard can be older than the map and still hold a deleted bucket's objects. Such an ID is reused
+only if every shard holds the deletion's seal.
 
 ## Ending a seal
 
