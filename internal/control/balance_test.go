@@ -23,6 +23,7 @@ type raftModel struct {
 	silences map[uint32]time.Duration
 	// addedCount is the number of replicas that needed a snapshot.
 	addedCount int
+	load       loadObservation
 }
 
 type modelGroup struct {
@@ -106,6 +107,7 @@ func (m *raftModel) runRound(shouldStep func() bool) {
 			observed.nodes[node.Id] = nodeObservation{silence: m.silences[node.Id]}
 		}
 	}
+	observed.load = m.load
 	m.plan(observed)
 }
 

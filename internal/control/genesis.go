@@ -28,13 +28,18 @@ func NewGenesis(settings *protocol.Settings, metadataNodes []*protocol.Node, adm
 	d := &draft{ClusterMap: genesis}
 	d.raiseRevision()
 	balancer := newBalancer(d, genesis.Nodes)
+	leaderCounts := map[uint32]int{}
 	for _, group := range genesis.Groups {
 		for range settings.ReplicaCount {
 			if node := balancer.chooseNode(group, group.Replicas); node != nil {
 				balancer.addReplica(group, node)
 			}
 		}
-		balancer.assignLeader(group, group.Replicas)
+		leader := slices.MinFunc(group.Replicas, func(a, b *protocol.Replica) int {
+			return leaderCounts[a.NodeID()] - leaderCounts[b.NodeID()]
+		})
+		group.PreferredLeaderNodeId = leader.NodeID()
+		leaderCounts[leader.NodeID()]++
 	}
 	stampRecords(genesis)
 	return genesis

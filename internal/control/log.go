@@ -14,7 +14,8 @@ func logDelta(logger *slog.Logger, previous *clustermap.View, delta *protocol.Cl
 		logger.Info("settings changed")
 	}
 	for _, node := range delta.Nodes {
-		logger.Info("node changed", "name", node.Name, "node_id", node.Id, "address", node.Address, "state", node.State, "is_down", node.IsDown)
+		logger.Info("node changed", "name", node.Name, "node_id", node.Id, "address", node.Address,
+			"state", node.State, "is_down", node.IsDown, "is_slow", node.IsSlow)
 	}
 	for _, disk := range delta.Disks {
 		if old := previous.Disk(disk.Id); old.GetState() != disk.State || old.GetIsOffline() != disk.IsOffline {

@@ -24,6 +24,8 @@ type observer struct {
 	syncCounts map[uint32]*protocol.SyncCount
 	history    history
 	clocks     clockComparison
+	load       loadTracker
+	slowness   slownessTracker
 }
 
 type nodeRecord struct {
@@ -33,7 +35,13 @@ type nodeRecord struct {
 }
 
 func newObserver() *observer {
-	return &observer{nodes: map[uint32]*nodeRecord{}, diskUsableAt: map[uint32]time.Time{}, syncCounts: map[uint32]*protocol.SyncCount{}}
+	return &observer{
+		nodes:        map[uint32]*nodeRecord{},
+		diskUsableAt: map[uint32]time.Time{},
+		syncCounts:   map[uint32]*protocol.SyncCount{},
+		load:         newLoadTracker(time.Now()),
+		slowness:     slownessTracker{records: map[uint32]*slownessRecord{}},
+	}
 }
 
 // recordHeartbeat retains a heartbeat of a node in view, and returns the sync counts for that node to witness.
@@ -43,6 +51,7 @@ func (o *observer) recordHeartbeat(view *clustermap.View, heartbeat *protocol.He
 	now := time.Now()
 	if previous := o.nodes[heartbeat.NodeId]; previous != nil && previous.heartbeat != nil && now.Sub(previous.heardAt) < downTimeout {
 		o.history.addProgress(previous.heartbeat, heartbeat)
+		o.load.addProgress(previous.heartbeat, heartbeat, now.Sub(previous.heardAt))
 	}
 	o.nodes[heartbeat.NodeId] = &nodeRecord{heardAt: now, heartbeat: heartbeat}
 	for _, report := range heartbeat.Disks {
@@ -78,6 +87,7 @@ func (o *observer) observe(view *clustermap.View, term uint64) *observation {
 	now := time.Now()
 	if term != o.term || now.Sub(o.observedAt) > maxObservationGap {
 		o.graceStart = now
+		o.load = newLoadTracker(now)
 	}
 	o.term, o.observedAt = term, now
 	graceAge := now.Sub(o.graceStart)
@@ -100,6 +110,10 @@ func (o *observer) observe(view *clustermap.View, term uint64) *observation {
 		observed.diskOutages[disk.Id] = min(now.Sub(o.diskUsableAt[disk.Id]), graceAge)
 	}
 	observed.indexReports(view)
+	if view.Settings().GetRevision() >= protocol.Revision1 {
+		observed.load = o.load.observeLoad(view.Settings().ShardCount, now)
+		observed.slowNodeIDs = o.slowness.observeSlowNodes(view.Nodes(), observed, now)
+	}
 	return observed
 }
 

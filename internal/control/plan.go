@@ -29,6 +29,9 @@ type observation struct {
 	clockSkewsMs map[uint32]int64
 	// isSpaceUpdateDue admits the space updates that are not urgent, so that they share an epoch.
 	isSpaceUpdateDue bool
+	// load and slowNodeIDs are empty at revision 0, whose control leaders would not maintain their fields.
+	load        loadObservation
+	slowNodeIDs map[uint32]bool
 }
 
 type nodeObservation struct {
@@ -58,7 +61,8 @@ func (d *draft) plan(observed *observation) {
 			updateDisk(disk, observed, lostTimeout)
 		}
 	}
-	newBalancer(d, candidates).balance(observed.groupReports)
+	d.markSlowNodes(observed.slowNodeIDs, len(candidates))
+	newBalancer(d, candidates).balance(observed.groupReports, observed.load)
 	d.drainReplacedDisks(observed, lostTimeout)
 	d.finishDrains(observed.groupReports)
 	d.finishRelabeling(observed.groupReports)

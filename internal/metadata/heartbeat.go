@@ -5,6 +5,8 @@ import "github.com/curlew-genomics/cpstore/internal/protocol"
 // fillHeartbeat reports the groups that the server leads. It reads only cached state.
 func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 	request.SyncCount = &protocol.SyncCount{StoreId: s.host.StoreID(), Count: s.host.SyncCount()}
+	delay := s.host.GetSyncDuration() + s.transport.pool.GetMinRoundTripTime()
+	request.ReplicationDelayUs = uint64(max(delay.Microseconds(), 1))
 	activity := &protocol.Activity{}
 	activity.CommitLatencyCounts, activity.CommitCount = s.metrics.commitLatency.listCounts()
 	activity.LookupLatencyCounts, activity.LookupCount = s.metrics.lookupLatency.listCounts()
@@ -25,6 +27,8 @@ func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 		if status.GroupID != protocol.ControlGroupID {
 			stats := s.getShard(status.GroupID).GetStats()
 			report.ObjectCount, report.ObjectBytes, report.QueuedDeleteCount = stats.ObjectCount, stats.ObjectBytes, countQueuedDeletes(stats)
+			lookups := &s.shards[status.GroupID].lookups
+			report.RequestCount = status.AppliedIndex + lookups.directCount.Load() + lookups.forwardedCount.Load()
 			report.Repair = s.repair.GetReport(status.GroupID)
 		}
 		request.Groups = append(request.Groups, report)

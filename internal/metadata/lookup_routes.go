@@ -150,7 +150,8 @@ func (s *Server) pollRequestRates(nodeID uint32) map[uint32]float64 {
 	var polls sync.WaitGroup
 	for _, node := range s.options.Router.View().Nodes() {
 		host, _, _ := net.SplitHostPort(node.Address)
-		if node.Role != protocol.Role_ROLE_METADATA || node.State != protocol.State_STATE_ACTIVE || host == localHost {
+		isUsable := node.State == protocol.State_STATE_ACTIVE && !node.IsSlow
+		if node.Role != protocol.Role_ROLE_METADATA || !isUsable || host == localHost {
 			continue
 		}
 		polls.Go(func() {

@@ -34,7 +34,9 @@ type Host struct {
 	nodeID    atomic.Uint32 // 0 until Start
 	syncCount atomic.Uint64
 	tickCount atomic.Int64
-	groups    atomic.Pointer[map[uint32]*group] // copy-on-write, replaced by the event loop
+	// syncNanoseconds is a moving average over the log writes.
+	syncNanoseconds atomic.Int64
+	groups          atomic.Pointer[map[uint32]*group] // copy-on-write, replaced by the event loop
 
 	pendingProposalCount, pendingProposalBytes atomic.Int64
 
@@ -138,6 +140,9 @@ func (h *Host) StoreID() uint64 { return h.storeID }
 
 // SyncCount returns the number of log writes that this store has synced.
 func (h *Host) SyncCount() uint64 { return h.syncCount.Load() }
+
+// GetSyncDuration returns the mean duration of the last few log writes.
+func (h *Host) GetSyncDuration() time.Duration { return time.Duration(h.syncNanoseconds.Load()) }
 
 // DB returns the database. It is valid until Close, and only state machines write to it.
 func (h *Host) DB() *pebble.DB { return h.db }

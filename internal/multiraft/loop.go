@@ -315,7 +315,9 @@ func (l *eventLoop) writeFrames() {
 			l.host.fail(err)
 			return
 		}
-		l.host.metrics.syncSeconds.Observe(time.Since(startTime).Seconds())
+		duration := time.Since(startTime)
+		l.host.metrics.syncSeconds.Observe(duration.Seconds())
+		l.host.syncNanoseconds.Add(int64(min(duration, maxSyncSample)-l.host.GetSyncDuration()) / syncSampleCount)
 		l.host.inbox.add(true, func(e *events) { e.syncedFrame = frame })
 	}
 }

@@ -29,6 +29,12 @@ const (
 	requestTimeoutTicks = 200
 )
 
+// The moving average of log writes forgets one hung write after a few others.
+const (
+	syncSampleCount = 3
+	maxSyncSample   = 250 * time.Millisecond
+)
+
 // Limits on memory and queues.
 const (
 	// MaxProposalBytes bounds the data of one proposal.

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +16,8 @@ const (
 	// intervalsPerRoundTrip limits the mean delay of a request and its response to half a round trip.
 	intervalsPerRoundTrip = 2
 	// probeInterval is below the heartbeat interval of multiraft, so an idle link is probed with each heartbeat.
-	probeInterval = 40 * time.Millisecond
+	probeInterval      = 40 * time.Millisecond
+	maxRoundTripSample = time.Second
 	// The moving averages give their newest sample a weight of 1 divided by these.
 	roundTripSampleCount = 8
 	gapSampleCount       = 32
@@ -33,6 +35,24 @@ func (p *Pool) SendPaced(address string, method protocol.Method, batch []byte) {
 // ReceiveProbe takes a non-empty probe that came with a batch from the server at address.
 func (p *Pool) ReceiveProbe(address string, probe *protocol.RoundTripProbe) {
 	p.getPeer(address).pacer.receiveProbe(probe)
+}
+
+// GetMinRoundTripTime returns the least round-trip time among the servers that have recently answered a probe, or 0.
+// If even that one is long, the cause is this process or its network link.
+func (p *Pool) GetMinRoundTripTime() time.Duration {
+	var roundTripTimes []time.Duration
+	for _, value := range p.peers.Range {
+		pacer := &value.(*peer).pacer
+		pacer.mutex.Lock()
+		if time.Since(pacer.sampleTime) < 2*maxRoundTripSample {
+			roundTripTimes = append(roundTripTimes, pacer.roundTripTime)
+		}
+		pacer.mutex.Unlock()
+	}
+	if len(roundTripTimes) == 0 {
+		return 0
+	}
+	return slices.Min(roundTripTimes)
 }
 
 // corkConnection holds the regular connection's frames until uncork is called. They leave earlier if they exceed
@@ -55,8 +75,11 @@ type pacer struct {
 	mutex sync.Mutex
 	// startTime is the origin of RoundTripProbe.clock_ns. It is zero until the first probe is sent.
 	startTime time.Time
-	// roundTripTime excludes pacing delays. It stays 0 for a peer that answers no probe.
+	// roundTripTime excludes pacing delays. It and interval are moving averages, as of sampleTime.
+	// They stay 0 for a peer that answers no probe.
 	roundTripTime time.Duration
+	interval      time.Duration
+	sampleTime    time.Time
 	// peerStartTime is the peer's startTime plus the one-way delay. It is zero until a probe arrives.
 	peerStartTime time.Time
 	probeTime     time.Time
@@ -80,9 +103,8 @@ func (p *pacer) sendBatch(cork func() (uncork func()), send func(*protocol.Round
 	p.batchTime = now
 
 	probe := p.takeProbeLocked(now)
-	interval := p.roundTripTime / intervalsPerRoundTrip
-	isBusy := interval >= minPacingInterval && p.meanGap < interval
-	delay := p.flushTime.Add(interval).Sub(now)
+	isBusy := p.interval >= minPacingInterval && p.meanGap < p.interval
+	delay := p.flushTime.Add(p.interval).Sub(now)
 	isHeld := isBusy && delay > 0 && probe == nil
 	if isHeld && p.uncork == nil {
 		p.uncork = cork()
@@ -134,7 +156,9 @@ func (p *pacer) receiveProbe(probe *protocol.RoundTripProbe) {
 	p.peerStartTime = now.Add(-time.Duration(probe.ClockNs))
 	if probe.EchoNs != 0 {
 		sample := now.Sub(p.startTime) - time.Duration(probe.EchoNs)
-		sample = min(max(sample, 0), intervalsPerRoundTrip*maxPacingInterval)
+		sample = min(max(sample, 0), maxRoundTripSample)
+		p.sampleTime = now
+		p.interval += (min(sample/intervalsPerRoundTrip, maxPacingInterval) - p.interval) / roundTripSampleCount
 		p.roundTripTime += (sample - p.roundTripTime) / roundTripSampleCount
 	}
 }

@@ -1,0 +1,124 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	// A server is delayed while its replication delay exceeds both minSlowDelay and slowDelayFactor times the median.
+	minSlowDelay    = 40 * time.Millisecond
+	slowDelayFactor = 4
+	// A server is slow once it was delayed in slowScore more of the recent observations than it was not.
+	slowScore = 8
+	// It stays slow until it has not been delayed for its recovery period. Its own load may have been the cause, so the
+	// period doubles if it becomes slow again within maxRecoveryPeriod.
+	minRecoveryPeriod = 30 * time.Second
+	maxRecoveryPeriod = 32 * time.Minute
+	// At most one server, or one in serversPerSlowServer, is marked slow, since the others take its load.
+	serversPerSlowServer = 8
+)
+
+// slownessRecord is the control leader's memory of one metadata server.
+type slownessRecord struct {
+	score          int
+	recoveryPeriod time.Duration
+	// delayedAt is when the score was last above 1 or unknown, and markedAt when the map last had Node.is_slow.
+	delayedAt, markedAt time.Time
+	isMarked            bool
+}
+
+// slownessTracker finds the metadata servers that are persistently slower than the others.
+type slownessTracker struct {
+	records   map[uint32]*slownessRecord
+	updatedAt time.Time
+	// slowNodeIDs is replaced, never modified.
+	slowNodeIDs map[uint32]bool
+}
+
+func getReplicationDelay(observed nodeObservation) time.Duration {
+	return time.Duration(observed.heartbeat.GetReplicationDelayUs()) * time.Microsecond
+}
+
+// observeSlowNodes returns the set of nodes that should be marked slow. It takes one sample per planInterval.
+func (t *slownessTracker) observeSlowNodes(
+	nodes []*protocol.Node, observed *observation, now time.Time,
+) map[uint32]bool {
+	if now.Sub(t.updatedAt) < planInterval/2 {
+		return t.slowNodeIDs
+	}
+	hasMissedSamples := now.Sub(t.updatedAt) > maxObservationGap
+	t.updatedAt = now
+	t.slowNodeIDs = map[uint32]bool{}
+	maxDelay := max(minSlowDelay, slowDelayFactor*computeMedianDelay(observed))
+	for _, node := range nodes {
+		if node.Role != protocol.Role_ROLE_METADATA {
+			continue
+		}
+		if t.records[node.Id] == nil {
+			t.records[node.Id] = &slownessRecord{delayedAt: now}
+		}
+		if hasMissedSamples {
+			t.records[node.Id].delayedAt = now
+		}
+		isDelayed := getReplicationDelay(observed.nodes[node.Id]) > maxDelay
+		t.slowNodeIDs[node.Id] = t.records[node.Id].addSample(node.IsSlow, isDelayed, now)
+	}
+	return t.slowNodeIDs
+}
+
+func computeMedianDelay(observed *observation) time.Duration {
+	var delays []time.Duration
+	for _, node := range observed.nodes {
+		if getReplicationDelay(node) > 0 {
+			delays = append(delays, getReplicationDelay(node))
+		}
+	}
+	if len(delays) == 0 {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[(len(delays)-1)/2]
+}
+
+func (r *slownessRecord) addSample(isMarked, isDelayed bool, now time.Time) (isSlow bool) {
+	if isMarked && !r.isMarked {
+		r.recoveryPeriod = min(2*r.recoveryPeriod, maxRecoveryPeriod)
+		if now.Sub(r.markedAt) > maxRecoveryPeriod {
+			r.recoveryPeriod = minRecoveryPeriod
+		}
+	}
+	r.isMarked = isMarked
+	if isMarked {
+		r.markedAt = now
+	}
+	if isDelayed {
+		r.score = min(r.score+1, slowScore)
+	} else {
+		r.score = max(r.score-1, 0)
+	}
+	// One delayed sample does not restart the recovery period.
+	if r.score > 1 {
+		r.delayedAt = now
+	}
+	return r.score == slowScore || (isMarked && now.Sub(r.delayedAt) < r.recoveryPeriod)
+}
+
+// markSlowNodes keeps the marks of slowNodeIDs, and adds as many as the limit allows.
+func (d *draft) markSlowNodes(slowNodeIDs map[uint32]bool, serverCount int) {
+	availableCount := max(serverCount/serversPerSlowServer, 1)
+	for _, node := range d.Nodes {
+		node.IsSlow = node.IsSlow && slowNodeIDs[node.Id]
+		if node.IsSlow {
+			availableCount--
+		}
+	}
+	for _, node := range d.Nodes {
+		if slowNodeIDs[node.Id] && !node.IsSlow && availableCount > 0 {
+			node.IsSlow = true
+			availableCount--
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+func TestOnlyPersistentOutlierIsMarkedSlow(t *testing.T) {
+	d := newDraft(newTestGenesis(newTestSettings(1), make([]string, 5)...))
+	tracker := newObserver().slowness
+	now := time.Now()
+	reportDelays := func(duration time.Duration, delaysMs ...uint64) (slowNodeIDs []uint32) {
+		observed := newObservation()
+		for index, delayMs := range delaysMs {
+			heartbeat := &protocol.HeartbeatRequest{ReplicationDelayUs: 1000 * delayMs}
+			observed.nodes[uint32(index+1)] = nodeObservation{heartbeat: heartbeat}
+		}
+		for range duration / planInterval {
+			now = now.Add(planInterval)
+			d.markSlowNodes(tracker.observeSlowNodes(d.Nodes, observed, now), len(d.Nodes))
+		}
+		for _, node := range d.Nodes {
+			if node.IsSlow {
+				slowNodeIDs = append(slowNodeIDs, node.Id)
+			}
+		}
+		return slowNodeIDs
+	}
+	require.Empty(t, reportDelays(time.Minute, 30, 1, 1, 1, 1), "below minSlowDelay")
+	require.Empty(t, reportDelays(time.Minute, 400, 100, 150, 120, 90), "all are congested")
+	require.Empty(t, reportDelays(6*time.Second, 900, 1, 1, 1, 1), "one pause")
+	require.Empty(t, reportDelays(time.Minute, 1, 1, 1, 1, 1))
+	for _, recoveryPeriod := range []time.Duration{minRecoveryPeriod, 2 * minRecoveryPeriod, 4 * minRecoveryPeriod} {
+		require.Equal(t, []uint32{1}, reportDelays(10*time.Second, 150, 1, 1, 1, 1))
+		require.Equal(t, []uint32{1}, reportDelays(recoveryPeriod, 1, 1, 1, 1, 1))
+		require.Empty(t, reportDelays(10*time.Second, 1, 1, 1, 1, 1))
+	}
+	require.Len(t, reportDelays(time.Minute, 1, 150, 150, 1, 1), 1, "the limit of slow servers")
+}

@@ -1,0 +1,96 @@
+package metadata_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/async"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/simcluster"
+)
+
+// startRepeating calls action with a pause of interval between the calls, until stop is called.
+func (f *fixture) startRepeating(interval time.Duration, action func()) (stop func()) {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var worker sync.WaitGroup
+	worker.Go(func() {
+		for async.Sleep(ctx, interval) == nil {
+			action()
+		}
+	})
+	return func() {
+		cancel()
+		worker.Wait()
+	}
+}
+
+func (f *fixture) waitForLedCount(node *simcluster.Node, timeout time.Duration, isExpected func(count float64) bool) {
+	f.WaitUntil(timeout, func() error {
+		count := f.readMetric(node, "cpstore_raft_led_groups")
+		if !isExpected(count) {
+			return fmt.Errorf("%s leads %.0f groups", node.Config.Name, count)
+		}
+		return nil
+	})
+}
+
+func TestMostlyPausedServerLeadsNothingUntilItRecovers(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.waitForPreferredLeaders()
+		f.putObjects()
+		paused := f.GetLeader(protocol.ControlGroupID)
+		stopPauses := f.startRepeating(20*time.Millisecond, func() {
+			f.Network.Stall(paused.Config.Name)
+			time.Sleep(280 * time.Millisecond)
+			f.Network.Resume(paused.Config.Name)
+		})
+		defer stopPauses()
+		time.Sleep(20 * time.Second)
+		require.Zero(t, f.readMetric(paused, "cpstore_raft_led_groups"))
+		electionCount := f.readMetric(paused, "cpstore_raft_elections_won_total")
+		time.Sleep(time.Minute)
+		f.putObjects()
+		startTime := time.Now()
+		f.putObjects()
+		require.Less(t, time.Since(startTime), 280*time.Millisecond)
+		require.Equal(t, electionCount, f.readMetric(paused, "cpstore_raft_elections_won_total"))
+
+		stopPauses()
+		f.waitForLedCount(paused, time.Minute, func(count float64) bool { return count > 0 })
+		f.requireContents()
+	})
+}
+
+func TestLeaderOfHotShardGivesAwayItsOtherGroups(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.Settings.ShardCount = 12 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.waitForPreferredLeaders()
+		f.putObject("hot", 10)
+		leader := f.GetLeader(f.computeShardID("hot"))
+		for range 8 {
+			defer f.startRepeating(4*time.Millisecond, func() {
+				_, err := f.readObject(t.Context(), "hot")
+				assert.NoError(t, err)
+			})()
+		}
+		keyIndex := 0
+		defer f.startRepeating(5*time.Millisecond, func() {
+			keyIndex++
+			startTime := time.Now()
+			_, err := f.store.Put(t.Context(), bucketName, fmt.Sprint(keyIndex), &bytes.Reader{}, client.PutOptions{})
+			assert.NoError(t, err)
+			assert.Less(t, time.Since(startTime), 100*time.Millisecond)
+		})()
+		f.waitForLedCount(leader, 20*time.Second, func(count float64) bool { return count == 1 })
+		time.Sleep(time.Second)
+		require.Equal(t, leader, f.GetLeader(f.computeShardID("hot")))
+	})
+}
