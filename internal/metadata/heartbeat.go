@@ -29,6 +29,8 @@ func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 			report.ObjectCount, report.ObjectBytes, report.QueuedDeleteCount = stats.ObjectCount, stats.ObjectBytes, countQueuedDeletes(stats)
 			lookups := &s.shards[status.GroupID].lookups
 			report.RequestCount = status.AppliedIndex + lookups.directCount.Load() + lookups.forwardedCount.Load()
+			now, isConfirmed := s.options.Clock.ReadConfirmedTime()
+			report.IsReadOnly = isConfirmed && (stats.HorizonUnixMs > now.UnixMilli())
 			report.Repair = s.repair.GetReport(status.GroupID)
 		}
 		request.Groups = append(request.Groups, report)
