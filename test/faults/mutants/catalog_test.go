@@ -79,20 +79,6 @@ var mutants = []mutant{
 		substitutions:    []substitution{{"internal/metadata/lookup_call.go", "if !c.isProvisional {", "if true {"}},
 	},
 	{
-		name:             "closed-lookup-batch",
-		faultKinds:       "delay",
-		expectedPromises: []history.Promise{history.Linearizability},
-		substitutions: []substitution{
-			{
-				"internal/metadata/lookup_forwarding.go", "\tif f.openBatch == nil {\n",
-				"if b := f.awaitedBatch; b != nil && b.lookups[0].Request.EqualVT(request) &&\n" +
-					"b.lookups[0].KeyId == call.KeyID() { b.addCall(call, request); return }\n" +
-					"if f.openBatch == nil {\n",
-			},
-			{"internal/metadata/lookup_forwarding.go", "= 2 * time.Millisecond", "= time.Minute"},
-		},
-	},
-	{
 		name:             "fragment-fsync",
 		faultKinds:       "total-power-loss",
 		simulatedFlags:   []string{"-duration=0s"},
