@@ -64,6 +64,9 @@ func TestNoProvisionalReplyOnFastOrCongestedNetwork(t *testing.T) {
 		}
 		f.setRoundTrip(roundTrip)
 		f.requireContent("key", data)
+		require.Zero(t, f.countProvisionalReplies(), "half a second after the congestion")
+		time.Sleep(time.Second)
+		f.requireContent("key", data)
 		require.EqualValues(t, 1, f.countProvisionalReplies())
 	})
 }

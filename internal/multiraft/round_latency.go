@@ -14,32 +14,38 @@ const (
 	// fastest one. A burst drains within fewer.
 	maxQueueingDelay    = 5 * time.Millisecond
 	minQueuedRoundCount = 4
+	// It stays congested for congestionTicks, because a saturated machine's queue empties for moments too.
+	congestionTicks = 20
 )
 
 // roundLatency classifies the time from the start of a round to its first response. It affects only performance.
 type roundLatency struct {
-	// minLatency is valid if hasSample. Both are guarded by readTracker.mutex.
-	minLatency time.Duration
-	hasSample  bool
+	// minLatency is valid if hasSample. These three are guarded by readTracker.mutex.
+	minLatency       time.Duration
+	hasSample        bool
+	queuedRoundCount int
 
-	slowRoundCount   atomic.Int64
-	queuedRoundCount atomic.Int64
+	slowRoundCount    atomic.Int64
+	congestionEndTick atomic.Int64
 }
 
-func (l *roundLatency) recordSample(latency time.Duration) {
+func (l *roundLatency) recordSample(latency time.Duration, tickCount int64) {
 	if !l.hasSample || latency < l.minLatency {
 		l.minLatency = latency
 		l.hasSample = true
 	}
-	countConsecutive(&l.slowRoundCount, latency > slowRoundLatency)
-	countConsecutive(&l.queuedRoundCount, latency > l.minLatency+maxQueueingDelay)
-}
-
-func countConsecutive(count *atomic.Int64, isMatch bool) {
-	if isMatch {
-		count.Add(1)
+	if latency > slowRoundLatency {
+		l.slowRoundCount.Add(1)
 	} else {
-		count.Store(0)
+		l.slowRoundCount.Store(0)
+	}
+	if latency > l.minLatency+maxQueueingDelay {
+		l.queuedRoundCount++
+	} else {
+		l.queuedRoundCount = 0
+	}
+	if l.queuedRoundCount >= minQueuedRoundCount {
+		l.congestionEndTick.Store(tickCount + congestionTicks)
 	}
 }
 
@@ -48,7 +54,7 @@ func (h *Host) HasSlowRounds() bool {
 	return h.reads.latency.slowRoundCount.Load() >= minSlowRoundCount
 }
 
-// IsCongested reports whether this host's messages wait in a standing queue, so that it should send no optional ones.
+// IsCongested reports whether this host's messages have recently queued, so that it should send no optional ones.
 func (h *Host) IsCongested() bool {
-	return h.reads.latency.queuedRoundCount.Load() >= minQueuedRoundCount
+	return h.tickCount.Load() < h.reads.latency.congestionEndTick.Load()
 }
