@@ -162,7 +162,7 @@ func (f *lookupForwarder) callLeader(batch *lookupBatch) ([]*protocol.LookupResu
 	}
 	response := &protocol.ForwardLookupsResponse{}
 	address := s.options.Router.View().Node(f.leaderNodeID).GetAddress()
-	err := s.options.Router.CallWhileResponsive(s.ctx, address, rpc.Request{
+	err := s.options.Router.CallUntilLeaderChange(s.ctx, f.shardID, address, rpc.Request{
 		Method: protocol.Method_FORWARD_LOOKUPS, Message: message, Response: response,
 		OnProvisional: func(encoded []byte) { f.relayProvisionalStripes(batch, encoded) },
 	})

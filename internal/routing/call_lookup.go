@@ -56,13 +56,14 @@ func (r *Router) callOnRoute(
 	ctx context.Context, cache *leaderCache, request rpc.Request, lookup *protocol.LookupRequest,
 ) (isAnswered bool, err error) {
 	for backoff := minOverloadBackoff; ctx.Err() == nil; backoff = min(2*backoff, maxRetryInterval) {
+		leaderChanged := cache.watch()
 		route := r.getLookupRoute(ctx, cache)
 		address := r.chooseRouteAddress(route)
 		if address == "" {
 			break
 		}
 		lookup.LeaderNodeId = route.LeaderNodeId
-		err = r.CallWhileResponsive(ctx, address, request)
+		err = r.tryOnce(ctx, address, request, leaderChanged)
 		code := protocol.GetCode(err)
 		if code == protocol.Code_OVERLOADED {
 			_ = async.Sleep(ctx, async.AddJitter(backoff, 75, 125))
@@ -92,6 +93,20 @@ func (r *Router) chooseRouteAddress(route *protocol.LookupRoute) string {
 // CallWhileResponsive makes one try of a read-only request. It fails with a retryable error as soon as ctx ends or
 // the server is unresponsive.
 func (r *Router) CallWhileResponsive(ctx context.Context, address string, request rpc.Request) error {
+	return r.tryOnce(ctx, address, request, nil)
+}
+
+// CallUntilLeaderChange is CallWhileResponsive that also fails when the router learns of a new leader of the group.
+func (r *Router) CallUntilLeaderChange(ctx context.Context, groupID uint32, address string, request rpc.Request) error {
+	cache, err := r.getLeaderCache(ctx, groupID)
+	if err != nil {
+		return err
+	}
+	return r.tryOnce(ctx, address, request, cache.watch())
+}
+
+// tryOnce is CallWhileResponsive that also fails when abandoned, which may be nil, is closed.
+func (r *Router) tryOnce(ctx context.Context, address string, request rpc.Request, abandoned <-chan struct{}) error {
 	if !r.pool.IsResponsive(address) {
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "%s is unresponsive", address)
 	}
@@ -103,6 +118,8 @@ func (r *Router) CallWhileResponsive(ctx context.Context, address string, reques
 			if !r.pool.IsResponsive(address) {
 				pending.Cancel()
 			}
+		case <-abandoned:
+			pending.Cancel()
 		case <-ctx.Done():
 			pending.Cancel()
 		}
@@ -133,6 +150,10 @@ func (r *Router) getLookupRoute(ctx context.Context, cache *leaderCache) *protoc
 		if node.Address == cache.getAddress() {
 			route.LeaderNodeId = node.Id
 		}
+	}
+	// An outdated route may name any server as the leader.
+	if rand.IntN(3) == 0 {
+		route.LeaderNodeId = route.NodeIds[rand.IntN(len(route.NodeIds))]
 	}
 	return route
 }
