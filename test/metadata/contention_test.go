@@ -1,6 +1,7 @@
 package metadata_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 func TestConditionalWritersTakeTurns(t *testing.T) {
@@ -48,5 +52,50 @@ func TestConditionalWritersTakeTurns(t *testing.T) {
 		t.Logf("%d commits, %d failures, per writer: %v", commitCount.Load(), failureCount.Load(), commitCounts)
 		require.Less(t, failureCount.Load(), 2*commitCount.Load())
 		require.GreaterOrEqual(t, slices.Min(commitCounts), 3)
+	})
+}
+
+// The shard scans for misplaced stripes while the swap is deferred, so no later scan would find its stripe.
+func TestDeferredSwapObeysCorrectedRack(t *testing.T) {
+	racks := map[string]string{
+		"storage-1": "rack-1", "storage-2": "rack-1", "storage-3": "rack-2",
+		"storage-4": "rack-2", "storage-5": "rack-3", "storage-6": "rack-4",
+	}
+	configure := func(options *simcluster.Options) {
+		options.Settings.MaxFragmentsPerRack = 2
+		options.ConfigureServer = func(server *config.Server) { server.Rack = racks[server.Name] }
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		stageSwap := func(store *client.Client, version uint64, size int) *client.StagedObject {
+			options := client.PutOptions{Condition: client.Condition{IfVersion: version}}
+			staged, err := store.Stage(t.Context(), bucketName, "key", bytes.NewReader(testutil.GenerateBytes(size)), options)
+			require.NoError(t, err)
+			return staged
+		}
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		startCommit := func(staged *client.StagedObject, expectedError error) {
+			writers.Go(func() {
+				_, err := staged.Commit(t.Context(), client.CommitOptions{})
+				assert.ErrorIs(t, err, expectedError)
+			})
+		}
+		version := f.putObject("key", 1).Version
+		f.Network.SetDefaultDelay(100 * time.Microsecond)
+		loser := f.NewClient("loser")
+		for range 10 {
+			startCommit(stageSwap(loser, version+1000, 1), client.ErrPreconditionFailed)
+		}
+		time.Sleep(10 * time.Millisecond)
+		// This commit gives the turn to the loser, which does not use it.
+		info, err := stageSwap(f.store, version, 1).Commit(t.Context(), client.CommitOptions{})
+		require.NoError(t, err)
+		startCommit(stageSwap(f.store, info.Version, 1<<20), client.ErrAttemptExpired)
+		time.Sleep(10 * time.Millisecond)
+
+		mislabeled := f.GetNode("storage-6")
+		mislabeled.Kill()
+		mislabeled.Config.Rack = "rack-1"
+		f.startNodes(mislabeled)
 	})
 }
