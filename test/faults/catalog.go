@@ -38,6 +38,8 @@ var plansByKind = map[string]func(*fault){
 	"rack-loss":           (*fault).planRackLoss,
 	"unmounted-disk":      (*fault).planUnmountedDisk,
 	"contention":          (*fault).planContention,
+	"hot-key":             (*fault).planHotKey,
+	"overload":            (*fault).planOverload,
 	"clock":               (*fault).planClockJump,
 	"empty-disk":          func(f *fault) { f.planDiskSwap(f.pickDiskRole(), false) },
 	"old-disk":            func(f *fault) { f.planDiskSwap(f.pickDiskRole(), true) },

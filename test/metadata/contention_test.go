@@ -36,7 +36,7 @@ func TestConditionalWritersTakeTurns(t *testing.T) {
 					info, err := store.Stat(t.Context(), bucketName, key)
 					assert.NoError(t, err)
 					var options client.PutOptions
-					options.Condition.IfVersion = info.Version
+					options.IfVersion = info.Version
 					_, err = store.Put(t.Context(), bucketName, key, strings.NewReader("value"), options)
 					if errors.Is(err, client.ErrPreconditionFailed) {
 						failureCount.Add(1)

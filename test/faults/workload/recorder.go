@@ -2,6 +2,7 @@ package workload
 
 import (
 	"encoding/json"
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/test/history"
 )
 
@@ -81,6 +83,9 @@ func (r *recorder) recordCall(k *key, variant string, operation history.Operatio
 	defer r.mutex.Unlock()
 	r.report.CallCount++
 	r.report.Counts[variant+": "+string(operation.Result)]++
+	if errors.Is(err, client.ErrOverloaded) {
+		r.report.Counts["overloaded "+variant]++
+	}
 }
 
 func (r *recorder) countEvent(name string) {

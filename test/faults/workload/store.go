@@ -26,6 +26,8 @@ type nativeStore struct {
 	name string
 	// usesIdempotencyKeys sends the text of each put's and delete's write ID as an idempotency key instead.
 	usesIdempotencyKeys bool
+	// followsRoutes makes lookups take the paths that the servers select, instead of random ones.
+	followsRoutes bool
 }
 
 func (s nativeStore) getName() string { return s.name }
@@ -35,6 +37,13 @@ func (s nativeStore) convertIdentity(identity client.Identity) client.Identity {
 		return client.Identity{IdempotencyKey: identity.WriteID.String()}
 	}
 	return identity
+}
+
+func (s nativeStore) selectLookupPaths(ctx context.Context) context.Context {
+	if s.followsRoutes {
+		return ctx
+	}
+	return routing.WithRandomLookupPaths(ctx)
 }
 
 func (s nativeStore) put(ctx context.Context, k *key, source io.Reader, options client.PutOptions) (uint64, error) {
@@ -74,7 +83,7 @@ func (s nativeStore) remove(ctx context.Context, k *key, options client.DeleteOp
 func (s nativeStore) open(
 	ctx context.Context, k *key, byteRange *client.Range,
 ) (client.ObjectInfo, io.ReadCloser, error) {
-	ctx = routing.WithRandomLookupPaths(ctx)
+	ctx = s.selectLookupPaths(ctx)
 	reader, err := s.Get(ctx, k.getBucketName(), k.name, client.GetOptions{Range: byteRange})
 	if err != nil {
 		return client.ObjectInfo{}, nil, err
@@ -83,7 +92,7 @@ func (s nativeStore) open(
 }
 
 func (s nativeStore) stat(ctx context.Context, k *key) (client.ObjectInfo, error) {
-	return s.Stat(routing.WithRandomLookupPaths(ctx), k.getBucketName(), k.name)
+	return s.Stat(s.selectLookupPaths(ctx), k.getBucketName(), k.name)
 }
 
 func (s nativeStore) list(ctx context.Context, bucket string, options client.ListOptions) (client.Page, error) {
