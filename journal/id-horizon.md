@@ -71,6 +71,21 @@ The lower median of two clocks let a storage machine that was behind refuse ever
 time only if they agree within a minute; otherwise each process carries its last sample forward. With one machine, a jump
 ahead is confirmed at once, and expired every valid write ID. That threshold now uses the running minima too.
 
+## The first seconds
+
+The median arrives about 4 s after an election, and shards accept writes sooner. The fault harness found two effects. A leader that
+was days behind made writes wait in a new cluster. After a total power loss, a gateway that was 9.5 min behind issued IDs that a
+retention of 6 min had already expired.
+
+| Option | Verdict |
+|---|---|
+| Excuse retryable refusals in a run's first 20 s | Built and removed: it hid the fault |
+| Accept any future ID while the leader's clock is unconfirmed | A client's wrong clock would leave records that never expire |
+| Date a gateway's IDs by the signature | Trusts a client's clock instead, and a presigned URL has no present date |
+| Poll other machines until two agree | Built. It needs no leader, and one wrong clock cannot supply the time |
+
+Two of 240 machines are no majority, so that time confirms nothing: it moves no horizon and makes no refusal final.
+
 ## What remains
 
 Most machines ahead by more than the retention, for longer than that, move the horizon into the future. The cluster

@@ -55,8 +55,6 @@ type Agent struct {
 	workers   sync.WaitGroup
 	witness   witness
 	heartbeat atomic.Pointer[heartbeatSource]
-	// firstHeartbeatEnded is closed once the first heartbeat was answered or has failed.
-	firstHeartbeatEnded chan struct{}
 	// registeredAddress is nil until Register has succeeded.
 	registeredAddress atomic.Pointer[string]
 
@@ -70,7 +68,7 @@ type Agent struct {
 // It refuses a directory of another cluster.
 func Open(options Options) (*Agent, error) {
 	options.Clock = cmp.Or(options.Clock, NewClock(time.Now))
-	a := &Agent{options: options, firstHeartbeatEnded: make(chan struct{})}
+	a := &Agent{options: options}
 	if err := a.loadState(); err != nil {
 		return nil, err
 	}

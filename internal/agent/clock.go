@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -16,19 +17,31 @@ const (
 // Heartbeats supply that time, and the monotonic clock carries it forward. Clock is safe for concurrent use.
 type Clock struct {
 	readMachineClock func() time.Time
-	// sample is nil until the control leader has sent the cluster's time.
+	// sample is nil until the control leader has sent the cluster's time, or two machines have agreed on one.
 	sample atomic.Pointer[clockSample]
+	// signalSample closes sampled, after the first sample.
+	sampled      <-chan struct{}
+	signalSample func()
 }
 
 type clockSample struct {
 	clusterTime time.Time
 	// receivedAt is used for its monotonic reading only.
 	receivedAt time.Time
+	// isFromPeer marks a time that is no median. It corrects the machine's clock, but confirms nothing.
+	isFromPeer bool
+}
+
+func (s *clockSample) agreesWith(other *clockSample) bool {
+	skew := s.clusterTime.Sub(other.clusterTime.Add(s.receivedAt.Sub(other.receivedAt)))
+	return skew.Abs() <= clockTolerance
 }
 
 // NewClock returns a clock that follows readMachineClock until an Agent corrects it.
 func NewClock(readMachineClock func() time.Time) *Clock {
-	return &Clock{readMachineClock: readMachineClock}
+	sampled := make(chan struct{})
+	signalSample := sync.OnceFunc(func() { close(sampled) })
+	return &Clock{readMachineClock: readMachineClock, sampled: sampled, signalSample: signalSample}
 }
 
 // ReadTime returns the machine's time, unless that is known to differ from the cluster's.
@@ -49,16 +62,29 @@ func (c *Clock) ReadConfirmedTime() (now time.Time, isConfirmed bool) {
 	if now.Sub(clusterTime).Abs() > clockTolerance {
 		now = clusterTime
 	}
-	return now, sampleAge < confirmationLifetime
+	return now, !sample.isFromPeer && (sampleAge < confirmationLifetime)
 }
 
 // HasClusterTime reports whether any heartbeat has supplied the cluster's time.
-func (c *Clock) HasClusterTime() bool { return c.sample.Load() != nil }
+func (c *Clock) HasClusterTime() bool {
+	sample := c.sample.Load()
+	return (sample != nil) && !sample.isFromPeer
+}
+
+// HasSample reports whether the machine's clock has been compared with the cluster's time or with that of peers.
+func (c *Clock) HasSample() bool { return c.sample.Load() != nil }
+
+// recordPeerSample replaces no earlier sample.
+func (c *Clock) recordPeerSample(sample *clockSample) {
+	c.sample.CompareAndSwap(nil, sample)
+	c.signalSample()
+}
 
 // recordSample takes the answer to a heartbeat that was sent at sentAt. It ignores an absent or delayed one.
 func (c *Clock) recordSample(clusterUnixMs int64, sentAt time.Time) {
 	receivedAt := time.Now()
 	if (clusterUnixMs != 0) && (receivedAt.Sub(sentAt) <= heartbeatTimeout) {
 		c.sample.Store(&clockSample{clusterTime: time.UnixMilli(clusterUnixMs), receivedAt: receivedAt})
+		c.signalSample()
 	}
 }

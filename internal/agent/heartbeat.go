@@ -4,10 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -59,17 +57,10 @@ func (a *Agent) StartHeartbeats(nodeID uint32, fill func(*protocol.HeartbeatRequ
 	}
 }
 
-// WaitForFirstHeartbeat gives a starting node the chance to correct its clock. It waits for heartbeatTimeout at most.
-func (a *Agent) WaitForFirstHeartbeat() {
-	_ = async.WaitForSignal(a.ctx, a.firstHeartbeatEnded, heartbeatTimeout)
-}
-
 func (a *Agent) runHeartbeats() {
-	signalFirstEnd := sync.OnceFunc(func() { close(a.firstHeartbeatEnded) })
 	wasDelivered := true
 	for {
 		err := a.sendHeartbeat()
-		signalFirstEnd()
 		if a.ctx.Err() != nil {
 			return
 		}

@@ -31,9 +31,10 @@ func (n *Node) startGateway() error {
 		WallClock: n.clock.ReadTime, HasClusterTime: n.clock.HasClusterTime, Logger: logger, Registerer: n.registry,
 	}), n.tlsConfig, logger)
 	n.closers = append(n.closers, server.Close)
+	n.agent.StartPeerClockPolling()
 	n.runInBackground(func() error {
 		// Signatures and write IDs depend on the clock.
-		n.agent.WaitForFirstHeartbeat()
+		n.agent.WaitForClockSample()
 		return server.Serve(listener)
 	})
 	n.handOver = func(ctx context.Context) {

@@ -21,6 +21,7 @@ func (n *Node) startStorage() error {
 }
 
 func (n *Node) startMetadata() error {
+	n.agent.StartPeerClockPolling()
 	genesis := n.config.Genesis
 	server, err := metadata.Start(n.ctx, metadata.Options{
 		Node: n.config.ToProto(), Directory: n.config.DataDirectory, FS: n.environment.FS, ClusterID: n.config.ClusterID,

@@ -51,10 +51,20 @@ func (c *call) isClockUnconfirmed() bool { return (c.HasClusterTime != nil) && !
 // checkOwnClock asks for a retry if a request disagrees with a clock that the cluster has yet to correct,
 // because either side may be wrong.
 func (c *call) checkOwnClock() error {
-	if c.isClockUnconfirmed() && (c.authorization.CheckTime(c.WallClock()) != nil) {
+	if c.isClockUnconfirmed() && ((c.authorization.CheckTime(c.WallClock()) != nil) || c.mayIssueExpiredIDs()) {
 		return c.newClockError()
 	}
 	return nil
+}
+
+// mayIssueExpiredIDs reports whether a write was signed so far ahead of the gateway's clock that its ID could lose
+// over an eighth of write_id_retention. A valid signature allows that only if the retention is below two hours.
+func (c *call) mayIssueExpiredIDs() bool {
+	if (c.request.Method == http.MethodGet) || (c.request.Method == http.MethodHead) {
+		return false
+	}
+	lagMs := c.authorization.SignedAt.Sub(c.WallClock()).Milliseconds()
+	return lagMs > int64(c.Router.View().Settings().GetWriteIdRetentionMs()/8)
 }
 
 // mayIssueWrongIDs reports whether neither the cluster nor a recent signature supports the gateway's clock.

@@ -15,6 +15,7 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/node"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/s3/sigv4"
 	"github.com/curlew-genomics/cpstore/internal/simcluster"
@@ -207,17 +208,70 @@ func TestServersCheckCertificatesAgainstClusterTime(t *testing.T) {
 	})
 }
 
+// configureShortRetention adds a gateway, and lets write IDs expire within the skew that a signature may have.
+func configureShortRetention(options *simcluster.Options) {
+	options.GatewayCount = 1
+	options.Settings.ReadLease.Duration = 15 * time.Second
+	options.Settings.StageTimeout.Duration = 15 * time.Second
+	options.Settings.WriteIDRetention.Duration = 6 * time.Minute
+}
+
+// restartIsolatedGateway restarts the gateway with a wrong clock. It reaches no server until the network is healed.
+func (f *fixture) restartIsolatedGateway(clockOffset time.Duration) {
+	gateway := f.GetNode("gateway-1")
+	gateway.Kill()
+	gateway.SetClockOffset(clockOffset)
+	for _, server := range append(f.ListNodes(config.RoleMetadata), f.ListNodes(config.RoleStorage)...) {
+		f.Network.Partition([]string{"gateway-1"}, []string{server.Config.Name})
+	}
+	f.startNodes(gateway)
+}
+
 func TestGatewayWithoutClusterTimeBlamesNoClient(t *testing.T) {
-	runSimulation(t, func(options *simcluster.Options) { options.GatewayCount = 1 }, func(t *testing.T, f *fixture) {
+	runSimulation(t, configureShortRetention, func(t *testing.T, f *fixture) {
 		time.Sleep(30 * time.Second)
-		gateway := f.GetNode("gateway-1")
-		gateway.Kill()
-		gateway.SetClockOffset(48 * time.Hour)
-		f.Network.Partition([]string{"gateway-1"}, []string{f.GetLeader(protocol.ControlGroupID).Config.Name})
-		f.startNodes(gateway)
-		require.Equal(t, http.StatusServiceUnavailable, f.putThroughGateway("key"))
-		f.Network.Heal()
-		time.Sleep(10 * time.Second)
-		require.Equal(t, http.StatusOK, f.putThroughGateway("key"))
+		for _, offset := range []time.Duration{48 * time.Hour, -10 * time.Minute} {
+			f.restartIsolatedGateway(offset)
+			// A put that was dated by the wrong clock would then reach its shard.
+			time.AfterFunc(3*time.Second, f.Network.Heal)
+			require.Equal(t, http.StatusServiceUnavailable, f.putThroughGateway("key"), "clock offset %s", offset)
+			time.Sleep(10 * time.Second)
+			require.Equal(t, http.StatusOK, f.putThroughGateway("key"), "clock offset %s", offset)
+		}
+	})
+}
+
+func TestWrongGatewayClockRefusesNoPutAfterClusterRestart(t *testing.T) {
+	runSimulation(t, configureShortRetention, func(t *testing.T, f *fixture) {
+		for _, offset := range []time.Duration{-10 * time.Minute, -48 * time.Hour, 48 * time.Hour} {
+			time.Sleep(30 * time.Second)
+			for _, server := range f.ListNodes("") {
+				server.Kill()
+			}
+			f.GetNode("gateway-1").SetClockOffset(offset)
+			for _, server := range f.ListNodes("") {
+				require.NoError(t, server.Start())
+			}
+			require.Equal(t, http.StatusOK, f.putThroughGateway("key"), "clock offset %s", offset)
+		}
+	})
+}
+
+func TestWrongLeaderClockDelaysNoWriteInNewCluster(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		options.Settings.ShardCount = 6
+		options.ConfigureEnvironment = func(name string, environment *node.Environment) {
+			if name == "metadata-1" {
+				environment.WallClock = func() time.Time { return time.Now().Add(-72 * time.Hour) }
+			}
+		}
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		for keyIndex := range 50 {
+			ctx := f.newContext(500 * time.Millisecond)
+			key := fmt.Sprint("key-", keyIndex)
+			_, err := f.store.Put(ctx, bucketName, key, bytes.NewReader(nil), client.PutOptions{})
+			require.NoError(t, err)
+		}
 	})
 }

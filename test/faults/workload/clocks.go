@@ -14,10 +14,6 @@ import (
 // clockRecoveryTime is how long refusals may continue after the clocks of several servers were wrong at once.
 const clockRecoveryTime = time.Minute
 
-// clockStartupTime is how long a new cluster under faults may need to compare its clocks for the first time.
-// Until then no server can know whose clock is wrong, so it may make a write wait, but not reject it.
-const clockStartupTime = 20 * time.Second
-
 // wrongClocks tracks the servers whose wall clock is wrong. One such server must not affect any reply.
 type wrongClocks struct {
 	mutex             sync.Mutex
@@ -68,11 +64,8 @@ func (w *Workload) checkTimeRefusal(k *key, operation history.Operation, err err
 	issuedUnixMs, _ := protocol.ParseUUIDv7Time(operation.WriteID[:])
 	writeIDAge := time.Since(time.UnixMilli(issuedUnixMs))
 	callTime := time.UnixMilli(operation.CallUnixMs)
-	isRetryable := isAnyOf(err, client.ErrUnavailable, client.ErrOutcomeUnknown) &&
-		!strings.Contains(err.Error(), "RequestTimeTooSkewed")
 	switch {
 	case w.wrongClocks.wereSeveralWrongSince(callTime):
-	case isRetryable && callTime.Sub(w.startTime) < clockStartupTime:
 	case isClockRefusal(err):
 		w.AddViolation(history.ClockTolerance, "a valid %s of %s was refused: %v", operation.Kind, k.name, err)
 	case errors.Is(err, client.ErrWriteIDExpired) && writeIDAge < w.options.Settings.WriteIDRetention.Duration*3/4:

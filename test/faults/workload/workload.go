@@ -50,7 +50,6 @@ type Workload struct {
 	// Each of these bounds the calls of one kind that run beside the workers.
 	slowReadSlots, heldPutSlots, waitSlots, sequenceSlots, retirementSlots chan struct{}
 
-	startTime      time.Time
 	wrongClocks    wrongClocks
 	lastCommitTime atomic.Int64
 	burstCallCount atomic.Int64
@@ -70,7 +69,6 @@ func Start(options Options) (*Workload, error) {
 		slowReadSlots: newSlots(), heldPutSlots: newSlots(), waitSlots: newSlots(), retirementSlots: newSlots(),
 		sequenceSlots: newSlots(), buckets: newBucketSet(options),
 	}
-	w.startTime = time.Now()
 	w.wrongClocks.faultCountsByName = map[string]int{}
 	w.keys.hotBuckets = w.buckets.listHotBuckets()
 	w.burstStarted.Store(new(make(chan struct{})))
