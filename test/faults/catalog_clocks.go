@@ -43,11 +43,23 @@ func (f *fault) planClockOffset(magnitude time.Duration) {
 	}
 }
 
-func (r *run) mayHaveDrainedDisk() bool {
+func (r *run) recordRemovedDisks(clusterMap *protocol.ClusterMap) {
+	for _, disk := range clusterMap.Disks {
+		if disk.State == protocol.State_STATE_REMOVED {
+			r.diskRemovalTimes.LoadOrStore(disk.Id, time.Now())
+		}
+	}
+}
+
+func (r *run) mayHaveDrainedDisk(since time.Time) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	view, err := r.router.Refresh(ctx)
 	return err != nil || slices.ContainsFunc(view.Disks(), func(disk *protocol.Disk) bool {
+		removalTime, isRecorded := r.diskRemovalTimes.Load(disk.Id)
+		if isRecorded {
+			return removalTime.(time.Time).After(since)
+		}
 		return disk.State == protocol.State_STATE_DRAINING || disk.State == protocol.State_STATE_REMOVED
 	})
 }

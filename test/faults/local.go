@@ -145,6 +145,7 @@ func (n *nemesis) finishRun() {
 		return err
 	})
 	n.workload.RetireObjects()
+	n.waitForEmptyDisks()
 	waitForOrphans()
 	n.checkReclamation()
 	n.requireCoverage(true)

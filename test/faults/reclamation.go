@@ -33,8 +33,7 @@ func (f *fault) planContention() {
 	}
 }
 
-// checkReclamation aborts many writes of one key in a healed cluster that has no object. Within the reclamation
-// limit the disks must be empty again, and until then the gauges must count what is left.
+// checkReclamation aborts many writes of one key in a healed cluster that has no fragment.
 func (n *nemesis) checkReclamation() {
 	if n.workload.HasViolation() {
 		return
@@ -42,8 +41,14 @@ func (n *nemesis) checkReclamation() {
 	ctx, cancel := context.WithTimeout(context.Background(), timerSlack)
 	defer cancel()
 	n.workload.RunFinalContention(ctx, n.random, finalPutsPerShard*int64(n.settings.ShardCount))
-	n.logger.Info("wait for reclamation")
 	start := time.Now()
+	n.waitForEmptyDisks()
+	n.reclamationTime = max(n.reclamationTime, time.Since(start))
+}
+
+// waitForEmptyDisks requires empty disks within the reclamation limit. Until then the gauges must count the orphans.
+func (n *nemesis) waitForEmptyDisks() {
+	n.logger.Info("wait for reclamation")
 	n.waitUntil(history.Reclamation, n.getReclamationLimit(), func(ctx context.Context) error {
 		n.superviseServers()
 		result, err := admin.CheckCluster(ctx, n.router, admin.CheckOptions{})
@@ -58,7 +63,6 @@ func (n *nemesis) checkReclamation() {
 		}
 		return n.checkIdleBytes()
 	})
-	n.reclamationTime = max(n.reclamationTime, time.Since(start))
 }
 
 // checkOrphanGauges requires that the status counts the orphans that outlast the time which the gauges may

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/test/faults/workload"
 	"github.com/curlew-genomics/cpstore/test/history"
@@ -27,6 +29,8 @@ const (
 	maxStatusAge = 3 * time.Second
 	// timerSlack stands in for the delays that do not shrink with the cluster's timers.
 	timerSlack = time.Minute
+	// replicaMoveInterval bounds the mean time between moves for balance: 8 run at once, each for some heartbeats.
+	replicaMoveInterval = time.Second
 )
 
 // Report is the result of one run.
@@ -51,6 +55,9 @@ type run struct {
 
 	maxRecoveryTime, reclamationTime time.Duration
 
+	// diskRemovalTimes maps a disk ID to the time.Time at which a status first showed it as removed.
+	diskRemovalTimes sync.Map
+
 	faultCountsMutex sync.Mutex
 	faultCounts      map[string]int
 }
@@ -66,10 +73,18 @@ func (r *run) countAction(description string) { r.countFault("(" + description +
 
 // waitUntil calls check at growing intervals until it returns nil, or another promise is broken. A timeout breaks promise.
 func (r *run) waitUntil(promise history.Promise, timeout time.Duration, check func(context.Context) error) bool {
+	return r.waitWithVariableTimeout(promise, func() time.Duration { return timeout }, check)
+}
+
+// waitWithVariableTimeout is waitUntil for a timeout that check may change.
+func (r *run) waitWithVariableTimeout(
+	promise history.Promise, getTimeout func() time.Duration, check func(context.Context) error,
+) bool {
 	for start := time.Now(); !r.workload.HasViolation(); {
-		ctx, cancel := context.WithTimeout(context.Background(), timeout/4)
+		ctx, cancel := context.WithTimeout(context.Background(), getTimeout()/4)
 		err := check(ctx)
 		cancel()
+		timeout := getTimeout()
 		elapsed := time.Since(start)
 		if err == nil {
 			return true
@@ -89,14 +104,20 @@ func (r *run) waitUntil(promise history.Promise, timeout time.Duration, check fu
 // waitUntilHealthy requires full redundancy, with every byte verified. operate gets each status, or nil.
 func (r *run) waitUntilHealthy(operate func(*admin.Status)) bool {
 	r.logger.Info("wait until healthy")
-	// A new metadata server receives about two replicas a second, and up to two of each shard may have to move.
-	balanceTime := time.Duration(r.settings.ShardCount) * time.Second
-	timeout := 2*r.settings.RepairDelay.Duration + 3*timerSlack + balanceTime
-	return r.waitUntil(history.Healing, timeout, func(ctx context.Context) error {
+	var firstEpoch uint64
+	var moveCount uint32
+	getTimeout := func() time.Duration {
+		balanceTime := time.Duration(min(moveCount, r.settings.ShardCount)) * replicaMoveInterval
+		return 2*r.settings.RepairDelay.Duration + 3*timerSlack + balanceTime
+	}
+	return r.waitWithVariableTimeout(history.Healing, getTimeout, func(ctx context.Context) error {
 		status, err := admin.GetStatus(ctx, r.router)
 		if operate(status); err != nil {
 			return err
 		}
+		firstEpoch = cmp.Or(firstEpoch, status.Epoch)
+		moveCount = countReplicasAddedAfter(firstEpoch, status.Details.Map)
+		r.recordRemovedDisks(status.Details.Map)
 		if status.UnderReplicatedShardCount > 0 || status.DownNodeCount > 0 || status.Capacity.OfflineDiskCount > 0 || status.Repair.DrainingDiskCount > 0 {
 			return fmt.Errorf("%d groups are under-replicated, %d nodes are down, %d disks are offline and %d are draining",
 				status.UnderReplicatedShardCount, status.DownNodeCount, status.Capacity.OfflineDiskCount, status.Repair.DrainingDiskCount)
@@ -115,6 +136,15 @@ func (r *run) waitUntilHealthy(operate func(*admin.Status)) bool {
 		}
 		return err
 	})
+}
+
+// countReplicasAddedAfter relies on the low half of a replica ID, which is the epoch that added it.
+func countReplicasAddedAfter(epoch uint64, clusterMap *protocol.ClusterMap) (replicaCount uint32) {
+	isNew := func(replica *protocol.Replica) bool { return uint32(replica.Id) > uint32(epoch) }
+	for _, group := range clusterMap.Groups {
+		replicaCount += uint32(countMatches(group.Replicas, isNew))
+	}
+	return replicaCount
 }
 
 // getReclamationLimit returns the 15 minutes of the promise at the default timers.

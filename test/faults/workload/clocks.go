@@ -82,7 +82,7 @@ func (w *Workload) checkAttemptExpiry(k *key, staging history.Operation, err err
 	if !errors.Is(err, client.ErrAttemptExpired) || !isTimely || k.group.bucket.presentSince.Load() > staging.Call {
 		return
 	}
-	if !w.wrongClocks.wereSeveralWrongSince(stageTime) && !w.options.MayHaveDrainedDisk() {
+	if !w.wrongClocks.wereSeveralWrongSince(stageTime) && !w.options.MayHaveDrainedDisk(stageTime) {
 		w.AddViolation(history.ClockTolerance, "staged data expired at the age of %s: %v", age, err)
 	}
 }

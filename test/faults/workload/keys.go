@@ -58,6 +58,13 @@ func (k *key) reserveSize(size int64) int64 {
 	return size
 }
 
+// hasSingleContent reports whether at most one put can have committed. The puts of a private group reserve no size.
+func (k *key) hasSingleContent() bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.group.bucket.isWriteOnce || (len(k.usedSizes) == 1)
+}
+
 // getContent derives a put's bytes from what a reader learns about it, so the reader can verify any range.
 func (k *key) getContent(writeID client.WriteID, size int64) payload.Value {
 	seed := xxh3.Hash(writeID[:])

@@ -25,6 +25,8 @@ func (w *Workload) recordLookup(k *key, variant string, operation history.Operat
 		}
 	case isAnyOf(err, client.ErrNotFound, client.ErrBucketNotFound) && operation.Kind != history.Wait:
 		operation.Result = history.Absent
+	case errors.Is(err, errRangeRefused) && k.hasSingleContent():
+		w.AddViolation(history.Contract, "read of %s, which was never overwritten: %v", k.name, err)
 	case !isAnyOf(err, client.ErrInvalidRange, errRangeRefused, client.ErrBucketNotFound):
 		w.checkReadError(k, time.UnixMilli(operation.CallUnixMs), false, err)
 	}
