@@ -12,7 +12,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// The gateway restarts while it cannot reach the control leader, so it has only its own clock.
+// The gateway restarts while it cannot reach the control leader, so nothing confirms its clock.
 func TestOldPresignedPutNeedsNoControlGroup(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		presigner := sdk.NewPresignClient(f.newSDKClient(), sdk.WithPresignExpires(24*time.Hour))
@@ -22,8 +22,7 @@ func TestOldPresignedPutNeedsNoControlGroup(t *testing.T) {
 		gateway := f.cluster.GetNode("gateway-1")
 		controlLeader := f.cluster.GetLeader(protocol.ControlGroupID)
 		f.cluster.Network.Partition([]string{gateway.Config.Name}, []string{controlLeader.Config.Name})
-		expectedStatuses := map[time.Duration]int{0: http.StatusOK, 2 * time.Hour: http.StatusServiceUnavailable}
-		for clockOffset, expectedStatus := range expectedStatuses {
+		requireStatusAfterRestart := func(expectedStatus int, clockOffset time.Duration) {
 			gateway.Kill()
 			gateway.SetClockOffset(clockOffset)
 			require.NoError(f, gateway.Start())
@@ -32,5 +31,14 @@ func TestOldPresignedPutNeedsNoControlGroup(t *testing.T) {
 			request.Header = put.SignedHeader
 			require.Equal(f, expectedStatus, f.roundTrip(request).status, "clock offset %s", clockOffset)
 		}
+		requireStatusAfterRestart(http.StatusOK, 0)
+		requireStatusAfterRestart(http.StatusOK, 2*time.Hour)
+
+		// The gateway dates this put before it can reach any other clock.
+		for _, server := range f.cluster.ListNodes("") {
+			f.cluster.Network.Partition([]string{gateway.Config.Name}, []string{server.Config.Name})
+		}
+		time.AfterFunc(3*time.Second, f.cluster.Network.Heal)
+		requireStatusAfterRestart(http.StatusServiceUnavailable, 2*time.Hour)
 	})
 }
