@@ -64,23 +64,25 @@ func (n *inode) markSynced() {
 }
 
 // Clone returns an independent copy in which everything written so far is
-// durable. Locks are not copied.
-func (m *Memory) Clone() *Memory { return m.cloneWith(func() bool { return true }) }
+// durable, except for the pages whose writeback failed. Locks are not copied.
+func (m *Memory) Clone() *Memory {
+	return m.cloneWith(cloner{isPersisted: func() bool { return true }, keepsPageCache: true})
+}
 
 // CrashClone returns the file system as a power loss would leave it if no unsynced change survived.
-func (m *Memory) CrashClone() *Memory { return m.cloneWith(func() bool { return false }) }
+func (m *Memory) CrashClone() *Memory { return m.cloneWith(cloner{isPersisted: func() bool { return false }}) }
 
 // PartialCrashClone returns the file system after a power loss in which each
 // unsynced page and file size survives independently with the given
 // probability. Of a directory's unsynced changes, a prefix survives.
 func (m *Memory) PartialCrashClone(random *rand.Rand, probability float64) *Memory {
-	return m.cloneWith(func() bool { return random.Float64() < probability })
+	return m.cloneWith(cloner{isPersisted: func() bool { return random.Float64() < probability }})
 }
 
-func (m *Memory) cloneWith(isPersisted func() bool) *Memory {
+func (m *Memory) cloneWith(cloner cloner) *Memory {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	cloner := cloner{isPersisted: isPersisted, clones: map[*inode]*inode{}}
+	cloner.clones = map[*inode]*inode{}
 	clone := NewMemory()
 	clone.capacityBytes = m.capacityBytes
 	clone.blockBytes = m.blockBytes
@@ -94,7 +96,9 @@ func (m *Memory) cloneWith(isPersisted func() bool) *Memory {
 // cloner visits inodes and pages in a fixed order, so a seed reproduces a clone.
 type cloner struct {
 	isPersisted func() bool
-	clones      map[*inode]*inode
+	// keepsPageCache is set if the machine stays up, so that failed pages remain readable but not durable.
+	keepsPageCache bool
+	clones         map[*inode]*inode
 }
 
 func (c *cloner) cloneInode(node *inode) *inode {
@@ -143,6 +147,12 @@ func (c *cloner) cloneFile(file *inode) *inode {
 		clone.pages[clone.size/PageSize] = truncatePage(last, clone.size%PageSize)
 	}
 	clone.syncedSize = clone.size
+	if c.keepsPageCache {
+		clone.failedPages = maps.Clone(file.failedPages)
+		for pageIndex := range file.failedPages {
+			clone.syncedPages[pageIndex] = file.syncedPages[pageIndex]
+		}
+	}
 	return clone
 }
 

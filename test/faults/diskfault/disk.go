@@ -154,6 +154,10 @@ func (h *handle) syncFile(sync func() error) error {
 	h.delayOperation()
 	rules := h.getRules()
 	if rules.IsSyncFailing && strings.HasPrefix(h.path, rules.ErrorDirectory) {
+		memory, isSimulated := h.owner.FS.(*filesystem.Memory)
+		if isSimulated {
+			_ = memory.FailWriteback(filesystem.OperationSync, h.path) // The error below also covers directories.
+		}
 		return &fs.PathError{Op: "sync", Path: h.path, Err: syscall.EIO}
 	}
 	err := sync()

@@ -77,3 +77,26 @@ func TestRulesAndFlipsChangeFiles(t *testing.T) {
 	require.ErrorIs(t, file.SyncData(), syscall.EIO)
 	require.ErrorIs(t, file.WriteVectorAt([][]byte{written}, 0), syscall.ENOSPC)
 }
+
+func TestFailedSyncLeavesPagesOnlyInSimulatedCache(t *testing.T) {
+	memory := filesystem.NewMemory()
+	require.NoError(t, filesystem.ReplaceFile(memory, "file", []byte("old")))
+	disk := NewDisk()
+	disk.SetRules(Rules{IsSyncFailing: true})
+	file, err := disk.Wrap(memory, nil).OpenDataFile("file")
+	require.NoError(t, err)
+	require.NoError(t, file.WriteVectorAt([][]byte{[]byte("new")}, 0))
+	require.ErrorIs(t, file.SyncData(), syscall.EIO)
+
+	requireContents := func(expected string, fileSystem filesystem.FS) {
+		t.Helper()
+		contents, err := filesystem.ReadFile(fileSystem, "file")
+		require.NoError(t, err)
+		require.Equal(t, expected, string(contents))
+	}
+	restarted := memory.Clone()
+	requireContents("new", restarted)
+	requireContents("old", restarted.CrashClone())
+	require.NoError(t, filesystem.SyncAndEvict(restarted, "file"))
+	requireContents("old", restarted)
+}
