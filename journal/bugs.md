@@ -84,3 +84,13 @@ This was the first guess for the failure above, and wrong, but a test confirmed 
 restart sees only accepted stripes. One that was staged before the rollback and committed after the audit stayed degraded until
 the continuous audit reached it, which takes weeks on a large cluster. The audit now runs again after 1.5 × `stage_timeout`.
 Test: `TestCommitAfterTheAuditOfARolledBackDiskIsRepaired`.
+
+## A delayed verdict confirmed a duplicate write
+
+One run on real processes left a single orphan, with no warning in any log. The collector applies a round's verdicts only after its
+unreachable shards have timed out. In that time a kept fragment's lease ended, its delete ran, and a duplicate of its write restored it.
+The old `keep` then confirmed the new copy, which only the daily pass would have found.
+
+The first guesses, a damaged index and a rebalancing move, were wrong. A build that logged the race saw none in 17 ordinary runs. With
+nine requests in ten duplicated, one run logged it twice and left two orphans; another logged none and left none. A verdict now
+confirms only what was written before it was requested. Test: `TestDelayedKeepVerdictDoesNotConfirmLaterWrite`.

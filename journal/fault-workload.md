@@ -29,7 +29,8 @@ after the first metadata server, the test fails: the last old server stops.
 
 - "Staged data never expires early" failed in 2 seeds of 32. A commit is also refused if its stripe uses a disk that has begun to drain.
 - "One wrong clock delays no write" failed in 3 of 8 runs on real processes, whose faults begin 1.5 s after the cluster forms. Until the
-  first comparison of the clocks, at 4 s, a leader cannot tell whose clock is wrong and makes the client retry.
+  first comparison of the clocks, at 4 s, a leader cannot tell whose clock is wrong and made the client retry. That was a product
+  fault: see [the first seconds](id-horizon.md#the-first-seconds).
 - A bucket that was absent when the workload stopped kept a write from being resolved until its ID expired.
 
 ## Found in the fixes

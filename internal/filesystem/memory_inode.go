@@ -70,7 +70,9 @@ func (m *Memory) Clone() *Memory {
 }
 
 // CrashClone returns the file system as a power loss would leave it if no unsynced change survived.
-func (m *Memory) CrashClone() *Memory { return m.cloneWith(cloner{isPersisted: func() bool { return false }}) }
+func (m *Memory) CrashClone() *Memory {
+	return m.cloneWith(cloner{isPersisted: func() bool { return false }})
+}
 
 // PartialCrashClone returns the file system after a power loss in which each
 // unsynced page and file size survives independently with the given

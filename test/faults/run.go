@@ -72,8 +72,8 @@ func (r *run) countFault(kind string) {
 func (r *run) countAction(description string) { r.countFault("(" + description + ")") }
 
 // waitUntil calls check at growing intervals until it returns nil, or another promise is broken. A timeout breaks promise.
-func (r *run) waitUntil(promise history.Promise, timeout time.Duration, check func(context.Context) error) bool {
-	return r.waitWithVariableTimeout(promise, func() time.Duration { return timeout }, check)
+func (r *run) waitUntil(promise history.Promise, timeout time.Duration, check func(context.Context) error) {
+	r.waitWithVariableTimeout(promise, func() time.Duration { return timeout }, check)
 }
 
 // waitWithVariableTimeout is waitUntil for a timeout that check may change.
