@@ -26,10 +26,10 @@ import (
 const (
 	mapFileName     = "cluster-map"
 	witnessFileName = "witness"
-	// The mean intervals between writes of a file whose content keeps changing. Sync counts
-	// advance even in an idle cluster, and are answered from memory meanwhile.
+	// The mean intervals between writes of a file whose content keeps changing. A power loss hides
+	// the rollback of a metadata store to any sync count that was not saved.
 	mapSaveInterval     = 10 * time.Second
-	witnessSaveInterval = time.Minute
+	witnessSaveInterval = 2 * time.Second
 )
 
 // Options are the dependencies of an Agent.

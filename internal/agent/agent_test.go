@@ -111,7 +111,7 @@ func TestRegistrationFollowsStartIDAndIsCachedDurably(t *testing.T) {
 	})
 }
 
-func TestWitnessKeepsHighestCountAndWritesRarely(t *testing.T) {
+func TestWitnessKeepsHighestCountAndSavesOnlyChanges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, disk := simnet.New(), filesystem.NewMemory()
 		var heartbeatCount atomic.Uint64
@@ -131,7 +131,7 @@ func TestWitnessKeepsHighestCountAndWritesRarely(t *testing.T) {
 		agent.StartHeartbeats(5, func(request *protocol.HeartbeatRequest) { request.Activity = &protocol.Activity{CommitCount: 3} })
 		time.Sleep(10 * time.Minute)
 		require.InDelta(t, 600, heartbeatCount.Load(), 30)
-		require.LessOrEqual(t, counting.renameCount.Load(), int64(8))
+		require.InDelta(t, 150, counting.renameCount.Load(), 10, "one write per 2 s while the count advances")
 
 		agent, _ = startNode(t, network, disk.CrashClone())
 		count, err := getWitness(t, network, protocol.NodeKeyID)

@@ -16,7 +16,20 @@ import (
 // The leader's disk loses its last 5 s, and the only other holder of those entries starts 10 s later.
 // A rollback that is too recent for the storage servers to have witnessed is the blind spot of P1.
 func TestRolledBackDiskDoesNotVoteWhileCoVoterStartsLate(t *testing.T) {
-	runSimulation(t, func(options *simcluster.Options) { options.Settings.ShardCount = 1 }, func(_ *testing.T, f *fixture) {
+	rollBackLeaderDisk(t, func(*fixture) {})
+}
+
+func TestWitnessedCountsSurvivePowerLossOfAllStorageServers(t *testing.T) {
+	rollBackLeaderDisk(t, func(f *fixture) {
+		powerOffNodes(f.ListNodes(config.RoleStorage))
+		f.startNodes(f.ListNodes(config.RoleStorage)...)
+	})
+}
+
+// rollBackLeaderDisk calls injectFault while all metadata servers are down.
+func rollBackLeaderDisk(t *testing.T, injectFault func(*fixture)) {
+	configure := func(options *simcluster.Options) { options.Settings.ShardCount = 1 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
 		f.putObject("latest", 100)
 		time.Sleep(30 * time.Second)
 		leader := f.GetLeader(0)
@@ -27,8 +40,10 @@ func TestRolledBackDiskDoesNotVoteWhileCoVoterStartsLate(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		followers[1].Kill()
 		leader.ReplaceDisk(snapshot)
+		injectFault(f)
 		f.startNodes(leader, followers[0])
 		time.Sleep(10 * time.Second)
+		require.True(t, hasQuarantine(leader), "the rollback is detected without the co-voter")
 		f.startNodes(followers[1])
 		time.Sleep(time.Minute)
 		f.requireContents()
