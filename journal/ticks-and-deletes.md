@@ -27,3 +27,12 @@ memory, and acknowledged in one entry per shard next to its tick. Losing it repe
 Under `peak` with a 2 s lease, 12 shards and 8 disks, one server deleted 29,700 fragments in 5 s and spent 0.04 s of CPU in
 the deleter (four profile samples), or roughly 1.3 µs a fragment. With thousands of disks a queue row holds about one
 fragment, and each costs an iterator. Neither that case nor 200,000 deletes a second has been measured.
+
+### One request per 20 s
+
+With 32 metadata servers, a request at every tick gave each disk up to 40 a second, each with an fsync. A server now sends a
+disk one request per period: 4 instead of 100 in 80 s at the default timers (`TestDeleteRequestsPerDisk`). With timers of 12 s
+or less, as in most benchmarks, nothing changes.
+
+The first version gave each disk a fixed tick. That delayed an idle cluster's deletes, and a returning disk's, for no gain. Now the
+first deletes of a period leave at once. A busy disk's queue has several rows again, so it costs a scan per period. That CPU was not measured.

@@ -96,6 +96,7 @@ type NodeStatus struct {
 	Rack           string       `json:"rack"`
 	State          string       `json:"state"`
 	IsDown         bool         `json:"is_down"`
+	IsSlow         bool         `json:"is_slow,omitempty"`
 	HeartbeatAgeMs uint64       `json:"heartbeat_age_ms"`
 	ReplicaCount   int          `json:"replica_count"`
 	LeaderCount    int          `json:"leader_count"`
@@ -177,6 +178,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 			ID: node.Id, Name: node.Name, Role: formatEnum(node.Role.String()), Address: node.Address, Machine: node.Machine, Rack: node.Rack,
 			State: formatEnum(node.State.String()), IsDown: reported.IsDown, HeartbeatAgeMs: reported.HeartbeatAgeMs,
 			ClockSkewMs:  reported.ClockSkewMs,
+			IsSlow:       node.IsSlow,
 			ReplicaCount: replicaCounts[node.Id], LeaderCount: leaderCounts[node.Id], Disks: disks[node.Id],
 		})
 	}

@@ -55,6 +55,9 @@ func formatStatus(status *admin.Status) string {
 		if node.IsDown {
 			state += ", down"
 		}
+		if node.IsSlow {
+			state += ", slow"
+		}
 		if skew := node.DescribeClockSkew(); skew != "" {
 			state += ", " + skew
 		}

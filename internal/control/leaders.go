@@ -41,7 +41,9 @@ func (b *balancer) newLeaderPlacement(reports map[uint32]*protocol.GroupReport, 
 		baseWeight:   1 + rates.sumRates()/int64(10*len(b.Groups)),
 		leaderIDs:    map[uint32]uint32{}, loads: map[uint32]int64{},
 	}
-	slices.SortStableFunc(p.groups, func(x, y *protocol.Group) int { return cmp.Compare(p.getWeight(x), p.getWeight(y)) })
+	slices.SortStableFunc(p.groups, func(x, y *protocol.Group) int {
+		return cmp.Compare(p.getWeight(x), p.getWeight(y))
+	})
 	for _, group := range p.groups {
 		p.leaderIDs[group.Id] = group.PreferredLeaderNodeId
 		p.loads[group.PreferredLeaderNodeId] += p.getWeight(group)

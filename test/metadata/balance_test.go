@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,7 +15,9 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/async"
+	"github.com/curlew-genomics/cpstore/internal/node"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/simcluster"
 )
 
@@ -55,6 +59,11 @@ func TestMostlyPausedServerLeadsNothingUntilItRecovers(t *testing.T) {
 		defer stopPauses()
 		time.Sleep(20 * time.Second)
 		require.Zero(t, f.readMetric(paused, "cpstore_raft_led_groups"))
+		status, err := f.GetStatus()
+		require.NoError(t, err)
+		for _, reported := range status.Nodes {
+			require.Equal(t, reported.Name == paused.Config.Name, reported.IsSlow)
+		}
 		electionCount := f.readMetric(paused, "cpstore_raft_elections_won_total")
 		time.Sleep(time.Minute)
 		f.putObjects()
@@ -92,5 +101,52 @@ func TestLeaderOfHotShardGivesAwayItsOtherGroups(t *testing.T) {
 		f.waitForLedCount(leader, 20*time.Second, func(count float64) bool { return count == 1 })
 		time.Sleep(time.Second)
 		require.Equal(t, leader, f.GetLeader(f.computeShardID("hot")))
+	})
+}
+
+// countingNetwork counts the writes to the connections that a node dials.
+type countingNetwork struct {
+	rpc.Network
+	writeCount *atomic.Int64
+}
+
+type countingConnection struct {
+	net.Conn
+	writeCount *atomic.Int64
+}
+
+func (n countingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := n.Network.Dial(ctx, address)
+	return countingConnection{Conn: connection, writeCount: n.writeCount}, err
+}
+
+func (c countingConnection) Write(data []byte) (int, error) {
+	c.writeCount.Add(1)
+	return c.Conn.Write(data)
+}
+
+func TestBusyRaftLinkSendsTwoPacketsPerRoundTrip(t *testing.T) {
+	var writeCount atomic.Int64
+	configure := func(options *simcluster.Options) {
+		options.ConfigureEnvironment = func(_ string, environment *node.Environment) {
+			environment.Network = countingNetwork{Network: environment.Network, writeCount: &writeCount}
+		}
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		const linkCount, roundTripCount = 6, 100
+		f.Network.SetDefaultDelay(linkDelay)
+		time.Sleep(3 * time.Second)
+		for index := range 40 {
+			defer f.startRepeating(time.Duration(1+37*index)*time.Microsecond, func() {
+				_, err := f.store.Put(t.Context(), bucketName, fmt.Sprint(index), &bytes.Reader{}, client.PutOptions{})
+				assert.NoError(t, err)
+				_, err = f.store.Stat(t.Context(), bucketName, fmt.Sprint(index))
+				assert.NoError(t, err)
+			})()
+		}
+		time.Sleep(200 * time.Millisecond)
+		writeCount.Store(0)
+		time.Sleep(roundTripCount * 2 * linkDelay)
+		require.Less(t, float64(writeCount.Load()), 2.5*linkCount*roundTripCount)
 	})
 }

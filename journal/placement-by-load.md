@@ -1,0 +1,49 @@
+# Placing leaders and replicas by load
+
+Under `peak` one shard takes about 14% of the requests, and its leader also kept an equal share of the other shards.
+The rules are in `docs/formats/control.md`.
+
+## Leaders
+
+A planner that used its live measurements would follow noise, and a new control leader, which has none, would undo the placement.
+So the map holds the rates, the placement is a function of the map, and the rates change only for a clear gain. Light groups move first,
+so the hot one normally stays. Forwarded lookups count toward their shard; otherwise routes and placement would react to each other.
+
+In the planner's model, with 256 shards and three assignments of keys, the busiest server that leads several shards has this multiple of the mean:
+
+| Servers | By count | By load | Groups changed |
+|---|---|---|---|
+| 8 | 1.77, 1.63, 1.76 | 1.12, 1.11, 1.21 | 73 to 100 |
+| 32 | 4.42, 4.42, 4.80 | 1.34, 1.02, 1.05 | 79 to 87 |
+
+At 32 servers the hottest shard alone is 3.8 times the mean. Placement cannot lower that; forwarded lookups do.
+
+With 8 real servers and no forwarding (the method of `raft-packets.md`), the busiest had 1.55 to 1.58 times the mean packets in six runs.
+About 20 s into the load it had 1.16, 1.42, 1.14 and 1.13. The second run started late, so its sample probably preceded the move.
+About 33 of 65 groups changed in one epoch, in the three runs that logged it, and no operation failed.
+
+## Replicas
+
+Leaders move only within a group's servers, and packets grow with a server's peers. One mechanism serves both: two followers
+exchange servers. It changes no count and no leader, so it cannot oscillate against the other rules. It copies data, so it waits for
+2 minutes of load. Genesis was left alone, since servers of two releases must compute the same one. In the model, with 32 servers:
+
+| Cluster | Most peers of a server, before | After | Replicas moved |
+|---|---|---|---|
+| genesis without racks | 4 | 4 to 5 | 0 |
+| one server replaced | 25 | 9 to 10 | 46 to 62 |
+| grown from 3 servers | 19 | 9 | 224 to 264 |
+| genesis in 3 racks | 20 | 10 to 11 | 324 to 388 |
+
+In one of those 12 cases, leaders alone left a server at 2.15 times the mean; exchanges brought it to 1.22.
+
+The first cost was only the sum of the links' square roots. It left an added server with 22 peers, because each exchange passed as many
+links to another server as it removed. A quadratic penalty for each server's excess peers gives 14 there.
+
+## Slow servers
+
+A server paused for 280 ms in every 300 stays within the 400 ms timeout, so it kept leading. Each server now reports its log write time
+plus the round trip to its nearest peer: if even that one is long, the cause is local. One figure thus covers pauses, a slow disk and a slow link.
+The threshold is relative to the median, because every machine of a congested cluster has delays of 100 ms.
+
+With `SIGSTOP` on the control leader of three servers, the p99 was about 285 ms for 17 to 18 s, and then the slowest operation took 5 to 12 ms (two runs).
