@@ -92,6 +92,7 @@ func Open(options Options) (*Host, error) {
 	}
 	h.tasks.Go(h.loop.writeFrames)
 	h.tasks.Go(h.loop.run)
+	h.tasks.Go(h.flushOutgrownMemTables)
 	return h, nil
 }
 
