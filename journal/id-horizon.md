@@ -84,7 +84,8 @@ retention of 6 min had already expired.
 | Date a gateway's IDs by the signature | Trusts a client's clock instead, and a presigned URL has no present date |
 | Poll other machines until two agree | Built. It needs no leader, and one wrong clock cannot supply the time |
 
-Two of 240 machines are no majority, so that time confirms nothing: it moves no horizon and makes no refusal final.
+That time first counted as unconfirmed, since two of 240 machines are no majority. But a new shard then had no estimate for about
+4 s and expired no write ID, however old. It now confirms for 10 s, like a heartbeat: far too briefly to move a horizon.
 
 ## What remains
 

@@ -28,8 +28,6 @@ type clockSample struct {
 	clusterTime time.Time
 	// receivedAt is used for its monotonic reading only.
 	receivedAt time.Time
-	// isFromPeer marks a time that is no median. It corrects the machine's clock, but confirms nothing.
-	isFromPeer bool
 }
 
 func (s *clockSample) agreesWith(other *clockSample) bool {
@@ -62,17 +60,11 @@ func (c *Clock) ReadConfirmedTime() (now time.Time, isConfirmed bool) {
 	if now.Sub(clusterTime).Abs() > clockTolerance {
 		now = clusterTime
 	}
-	return now, !sample.isFromPeer && (sampleAge < confirmationLifetime)
+	return now, sampleAge < confirmationLifetime
 }
 
-// HasClusterTime reports whether any heartbeat has supplied the cluster's time.
-func (c *Clock) HasClusterTime() bool {
-	sample := c.sample.Load()
-	return (sample != nil) && !sample.isFromPeer
-}
-
-// HasSample reports whether the machine's clock has been compared with the cluster's time or with that of peers.
-func (c *Clock) HasSample() bool { return c.sample.Load() != nil }
+// HasClusterTime reports whether a heartbeat or the agreement of two machines has supplied the cluster's time.
+func (c *Clock) HasClusterTime() bool { return c.sample.Load() != nil }
 
 // recordPeerSample replaces no earlier sample.
 func (c *Clock) recordPeerSample(sample *clockSample) {

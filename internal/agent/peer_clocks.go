@@ -23,7 +23,7 @@ func (a *Agent) StartPeerClockPolling() {
 	a.workers.Go(func() {
 		mapChanged, unsubscribe := a.options.Router.Subscribe()
 		defer unsubscribe()
-		for (a.ctx.Err() == nil) && !a.options.Clock.HasSample() {
+		for (a.ctx.Err() == nil) && !a.options.Clock.HasClusterTime() {
 			a.pollPeerClocks(choosePeers(a.options.Router.View()))
 			_ = async.WaitForSignal(a.ctx, mapChanged, peerPollInterval) // The loop's condition checks a.ctx.
 		}
@@ -89,5 +89,5 @@ func (a *Agent) readPeerClock(address string) *clockSample {
 	if (err != nil) || (heartbeat.ClockUnixMs == 0) {
 		return nil
 	}
-	return &clockSample{clusterTime: time.UnixMilli(heartbeat.ClockUnixMs), receivedAt: time.Now(), isFromPeer: true}
+	return &clockSample{clusterTime: time.UnixMilli(heartbeat.ClockUnixMs), receivedAt: time.Now()}
 }

@@ -257,6 +257,15 @@ func TestWrongGatewayClockRefusesNoPutAfterClusterRestart(t *testing.T) {
 	})
 }
 
+func TestNewClusterExpiresAncientWriteID(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		// Each shard has then had a tick, but the control leader has not yet compared the clocks.
+		time.Sleep(1500 * time.Millisecond)
+		_, err := f.store.Resolve(t.Context(), bucketName, "key", protocol.NewUUIDv7(time.UnixMilli(1)))
+		require.ErrorIs(t, err, client.ErrWriteIDExpired)
+	})
+}
+
 func TestWrongLeaderClockDelaysNoWriteInNewCluster(t *testing.T) {
 	configure := func(options *simcluster.Options) {
 		options.Settings.ShardCount = 6
