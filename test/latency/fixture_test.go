@@ -42,6 +42,8 @@ func TestMain(m *testing.M) {
 type cluster struct {
 	*testcluster.Cluster
 	t *testing.T
+	// expectsRefusals is set for an open loop above the capacity.
+	expectsRefusals bool
 }
 
 // startCluster shortens the timers, so that reclamation runs during a measurement. configure may be nil.
@@ -101,7 +103,9 @@ func (c *cluster) measure(inject func(), flags ...string) bench.Result {
 		fmt.Printf("%s\n", bytes.Join(lines[:len(lines)-1], []byte("\n")))
 	}
 	assert.Empty(c.t, result.Errors)
-	assert.Empty(c.t, result.Refusals)
+	if !c.expectsRefusals {
+		assert.Empty(c.t, result.Refusals)
+	}
 	return result
 }
 

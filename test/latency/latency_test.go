@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/devcluster"
 )
 
@@ -77,7 +78,8 @@ func TestSlowServer(t *testing.T) {
 func TestOverload(t *testing.T) {
 	rateFlag := getRateFlag(t, 2)
 	c, peakBytes := startCluster(t, nil), map[string]int64{}
-	c.measure(func() {
+	c.expectsRefusals = true
+	result := c.measure(func() {
 		repeatDuringLoad(func() {
 			time.Sleep(100 * time.Millisecond)
 			for _, role := range []string{"metadata", "storage", "gateway"} {
@@ -85,6 +87,10 @@ func TestOverload(t *testing.T) {
 			}
 		})
 	}, rateFlag)
+	require.NotEmpty(t, result.Refusals)
+	for _, refusal := range result.Refusals {
+		require.Contains(t, refusal, client.ErrOverloaded.Error())
+	}
 	fmt.Printf("  largest RSS: metadata %d, storage %d, gateway %d MiB\n", peakBytes["metadata"]>>20, peakBytes["storage"]>>20, peakBytes["gateway"]>>20)
 }
 
