@@ -112,8 +112,12 @@ func (w *window) admitWaiters() {
 	}
 }
 
+// getMaxWait ignores the operations that cannot be refused, so that they cause no refusal of others.
 func (w *window) getMaxWait(now time.Time) (maxWait time.Duration) {
 	for keyID := range w.waiters.queuesByKey {
+		if keyID == closedLoopKeyID {
+			continue
+		}
 		oldest, _ := w.waiters.getOldestWaiter(keyID)
 		maxWait = max(maxWait, now.Sub(oldest.startTime))
 	}
