@@ -89,7 +89,8 @@ func TestLongRequestYieldsToOtherKeysOnly(t *testing.T) {
 		var order strings.Builder
 		var results []<-chan error
 		for _, name := range []string{"a1", "a2", "b1"} {
-			results = append(results, startRequest(t.Context(), queue, &testCaller{keyID: name[:1]}, func(slot *Slot) error {
+			caller := &testCaller{keyID: name[:1]}
+			results = append(results, startRequest(t.Context(), queue, caller, func(slot *Slot) error {
 				order.WriteString(name + " ")
 				time.Sleep(timeSlice)
 				err := slot.YieldIfDue(t.Context())

@@ -24,7 +24,8 @@ const maxListResponseBytes = 2 << 20
 // with a delimiter can take a seek for each of 1,000 prefixes in each shard.
 func newListingQueue() *admission.Queue {
 	return &admission.Queue{
-		Description: "listings", MaxActiveCount: max(processorCount/2, 1), MaxQueuedCount: 4096, MaxDelay: 5 * time.Second,
+		Description: "listings", MaxActiveCount: max(processorCount/2, 1),
+		MaxQueuedCount: 4096, MaxDelay: 5 * time.Second,
 	}
 }
 
