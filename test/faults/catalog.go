@@ -25,6 +25,7 @@ var plansByKind = map[string]func(*fault){
 	"partition":           func(f *fault) { f.planPartition(false) },
 	"one-way-partition":   func(f *fault) { f.planPartition(true) },
 	"isolate-leader":      (*fault).planLeaderIsolation,
+	"depose-leader":       (*fault).planLeaderDeposition,
 	"delay":               (*fault).planDelay,
 	"duplicate":           (*fault).planDuplicates,
 	"lost-replies":        (*fault).planLostReplies,
@@ -155,6 +156,21 @@ func (f *fault) planLeaderIsolation() {
 		}
 		f.workload.StartBurst(10 * burstCallCount)
 		return errors.Join(err, f.addLinkRules(leader, peers, blockSend), f.addLinkRules(clients, leader, blockBoth))
+	}
+}
+
+// planLeaderDeposition drops only the Raft batches from and to a metadata server, so forwarded lookups still reach it.
+// The burst falls between the election of its successors and the moment when it steps down.
+func (f *fault) planLeaderDeposition() {
+	const electionDuration = 550 * time.Millisecond
+	leader := f.pickHosts(config.RoleMetadata, 1)
+	dropBatches := func(rule *netfault.Rule) { rule.Batches.LossProbability = 1 }
+	f.inject = func() error {
+		err := f.addTwoWayRules(leader, f.listHosts(config.RoleMetadata), dropBatches)
+		time.Sleep(electionDuration)
+		f.workload.StartBurst(10 * burstCallCount)
+		time.Sleep(electionDuration)
+		return err
 	}
 }
 
