@@ -16,7 +16,7 @@ const maxForwardedReplyBytes = 1 << 20
 var errForwardedReplyTooLarge = protocol.Errorf(protocol.Code_UNAVAILABLE,
 	"the results of the forwarded lookups exceed %d bytes", maxForwardedReplyBytes)
 
-// lookupCall is a LOOKUP or FORWARD_LOOKUPS call at a shard's leader. It runs in one of three orders; see docs/reads.md.
+// lookupCall is a LOOKUP or FORWARD_LOOKUPS call at a shard's leader. It has one of three orders; see docs/reads.md.
 //
 //	confirmed:    confirmation round, read the rows, reply
 //	attested:     read the rows, reply; the forwarding follower completes the quorum

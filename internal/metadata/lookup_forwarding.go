@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// maxBatchDelay is how long an unanswered batch holds back the next one. It bounds both the latency that batching
-	// adds and, where a round trip takes as long, the rate of batches at the leader.
-	maxBatchDelay = 2 * time.Millisecond
+	// An unanswered batch holds back the next one for the leader's latency over batchDelayDivisor, within these limits.
+	// So batching adds little to a lookup's latency, and a saturated leader receives fewer batches.
+	minBatchDelay     = 2 * time.Millisecond
+	maxBatchDelay     = 20 * time.Millisecond
+	batchDelayDivisor = 3
 	// maxBatchLookupCount bounds the distinct lookups in a batch.
 	maxBatchLookupCount = 128
 )
@@ -64,11 +66,13 @@ type lookupForwarder struct {
 	server *Server
 	// callCount counts the forwarded calls since the last sample of rates.
 	callCount atomic.Uint64
+	// latencyNanoseconds is the duration of the last batch that ended.
+	latencyNanoseconds atomic.Int64
 
 	mutex sync.Mutex
 	// openBatch is nil if no call is waiting.
 	openBatch *lookupBatch
-	// awaitedBatch is the last batch sent, until it is answered or maxBatchDelay has passed.
+	// awaitedBatch is the last batch sent, until it is answered or the batch delay has passed.
 	awaitedBatch *lookupBatch
 }
 
@@ -130,9 +134,13 @@ func (f *lookupForwarder) startBatchLocked() {
 	batch := f.openBatch
 	f.openBatch = nil
 	f.awaitedBatch = batch
-	timer := time.AfterFunc(maxBatchDelay, func() { f.stopAwaiting(batch) })
+	latency := time.Duration(f.latencyNanoseconds.Load())
+	delay := max(min(latency/batchDelayDivisor, maxBatchDelay), minBatchDelay)
+	timer := time.AfterFunc(delay, func() { f.stopAwaiting(batch) })
 	go func() {
+		startTime := time.Now()
 		results, err := f.callLeader(batch)
+		f.latencyNanoseconds.Store(int64(time.Since(startTime)))
 		timer.Stop()
 		f.stopAwaiting(batch)
 		f.answerCalls(batch, results, err)

@@ -15,6 +15,8 @@ const (
 	minRoutedShardRate = 1500
 	// A leader serves minRoutingLeaderRate itself, however idle the others are, since forwarding adds latency.
 	minRoutingLeaderRate = 3000
+	// A congested leader has no such minimum, since it may be a slower machine, and its batches are larger.
+	minCongestedShardRate = 2 * forwarderCostRate
 	// A leader starts to route at startImbalance times the mean rate of all servers, and aims at targetImbalance.
 	startImbalance  = 1.3
 	targetImbalance = 1.15
@@ -34,10 +36,19 @@ type busyShard struct {
 // routePlan decides which servers take the lookups of one leader's busy shards. It performs no I/O.
 type routePlan struct {
 	leaderNodeID uint32
+	isCongested  bool
 	shards       []busyShard
 	// leaderRate and peerRates, by node ID, start as they would be if this leader had no routes.
 	leaderRate float64
 	peerRates  map[uint32]float64
+}
+
+// getMinRates returns the rates of a shard and of the leader below which nothing is routed.
+func (p *routePlan) getMinRates() (shardRate, leaderRate float64) {
+	if p.isCongested {
+		return minCongestedShardRate, 0
+	}
+	return minRoutedShardRate, minRoutingLeaderRate
 }
 
 // computeRoutes returns the routes by shard ID, and leaves the expected rates in p.
@@ -48,7 +59,8 @@ func (p *routePlan) computeRoutes() map[uint32]*protocol.LookupRoute {
 	if !isRouting && p.leaderRate < startImbalance*meanRate {
 		return nil
 	}
-	targetRate := max(targetImbalance*meanRate, minRoutingLeaderRate)
+	_, minLeaderRate := p.getMinRates()
+	targetRate := max(targetImbalance*meanRate, minLeaderRate)
 	slices.SortFunc(p.shards, func(a, b busyShard) int { return cmp.Compare(b.lookupRate, a.lookupRate) })
 	routes := map[uint32]*protocol.LookupRoute{}
 	for _, shard := range p.shards {

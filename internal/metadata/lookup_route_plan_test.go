@@ -40,7 +40,9 @@ func TestRoutesLevelZipfLoad(t *testing.T) {
 			shard := busyShard{lookupRate: computeLookupRate(nodeID), previousRoute: routes[nodeID]}
 			delete(routes, nodeID)
 			rates := computeRates()
-			plan := routePlan{leaderNodeID: nodeID, shards: []busyShard{shard}, leaderRate: rates[nodeID], peerRates: rates}
+			plan := routePlan{
+				leaderNodeID: nodeID, shards: []busyShard{shard}, leaderRate: rates[nodeID], peerRates: rates,
+			}
 			delete(rates, nodeID)
 			routes[nodeID] = plan.computeRoutes()[shard.id]
 		}
@@ -61,4 +63,14 @@ func TestRouteRequiresImbalance(t *testing.T) {
 	require.Empty(t, computeRoute(7000, nil, map[uint32]float64{2: 5000, 3: 5200}), "below startImbalance")
 	require.Equal(t, []uint32{3, 1}, computeRoute(7000, previous, map[uint32]float64{2: 5000, 3: 5200}), "hysteresis")
 	require.Equal(t, []uint32{3, 2}, computeRoute(7000, nil, map[uint32]float64{2: 0, 3: 200}), "follower first")
+}
+
+func TestCongestedLeaderRoutesAtLowRates(t *testing.T) {
+	for isCongested, expectedCount := range map[bool]int{false: 0, true: 1} {
+		plan := routePlan{
+			leaderNodeID: 1, isCongested: isCongested, shards: []busyShard{{lookupRate: 1600}},
+			leaderRate: 2500, peerRates: map[uint32]float64{2: 700, 3: 700},
+		}
+		require.Len(t, plan.computeRoutes(), expectedCount)
+	}
 }

@@ -17,6 +17,8 @@ const (
 	routeUpdateInterval = 250 * time.Millisecond
 	// ratePollTimeout exceeds the queueing delay of a saturated leader, which needs the rates most.
 	ratePollTimeout = time.Second
+	// congestionRetention keeps the routes that have ended a congestion.
+	congestionRetention = 30 * time.Second
 )
 
 // shardLookups describes the lookups, waits excluded, that a server has received as a shard's leader.
@@ -102,11 +104,15 @@ func (s *Server) runRouteUpdates() {
 		server: s, sampleTime: time.Now(),
 		directCounts: make([]uint64, len(s.shards)), forwardedCounts: make([]uint64, len(s.shards)),
 	}
+	var congestionEndTime time.Time
 	// The jitter keeps two leaders from choosing the same idle server at the same time, again and again.
 	for async.Sleep(s.ctx, async.AddJitter(routeUpdateInterval, 75, 125)) == nil {
 		rates := sampler.sampleRates()
 		s.forwarding.rates.Store(rates)
-		routes := s.computeRoutes(rates)
+		if s.host.IsCongested() {
+			congestionEndTime = time.Now().Add(congestionRetention)
+		}
+		routes := s.computeRoutes(rates, time.Now().Before(congestionEndTime))
 		for _, state := range s.shards {
 			state.lookups.route.Store(routes[state.id])
 		}
@@ -114,14 +120,16 @@ func (s *Server) runRouteUpdates() {
 }
 
 // computeRoutes returns the routes by shard ID. It sends no message unless the server has a busy shard.
-func (s *Server) computeRoutes(rates *requestRates) map[uint32]*protocol.LookupRoute {
+func (s *Server) computeRoutes(rates *requestRates, isCongested bool) map[uint32]*protocol.LookupRoute {
 	view := s.options.Router.View()
 	plan := routePlan{
 		leaderNodeID: view.NodeByName(s.options.Node.Name).GetId(),
 		leaderRate:   rates.commits + sumRates(rates.lookupsByShardID) + sumRates(rates.forwardedByLeaderID),
+		isCongested:  isCongested,
 	}
+	minShardRate, minLeaderRate := plan.getMinRates()
 	for shardID, rate := range rates.lookupsByShardID {
-		if rate < minRoutedShardRate {
+		if rate < minShardRate {
 			continue
 		}
 		busy := busyShard{id: shardID, lookupRate: rate, previousRoute: s.shards[shardID].lookups.route.Load()}
@@ -131,7 +139,7 @@ func (s *Server) computeRoutes(rates *requestRates) map[uint32]*protocol.LookupR
 		plan.shards = append(plan.shards, busy)
 	}
 	// A server of revision 0 forwards nothing.
-	if len(plan.shards) == 0 || plan.leaderRate <= minRoutingLeaderRate || view.Settings().Revision < protocol.Revision1 {
+	if len(plan.shards) == 0 || plan.leaderRate <= minLeaderRate || view.Settings().Revision < protocol.Revision1 {
 		return nil
 	}
 	plan.peerRates = s.pollRequestRates(plan.leaderNodeID)
