@@ -2,11 +2,12 @@ package rpc
 
 import (
 	"context"
-	"crypto/ed25519"
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"math/big"
+	"crypto/x509/pkix"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -47,20 +48,24 @@ func getTestSecrets(_ context.Context, keyID string) ([]string, error) {
 	return []string{"previous-secret", newCredential(keyID).Secret}, nil
 }
 
+// newTLSConfigs uses a P-256 certificate from a P-256 CA, as `cpstore init` does.
 func newTLSConfigs(t testing.TB) (serverConfig, clientConfig *tls.Config) {
-	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(t, err)
-	template := &x509.Certificate{
-		SerialNumber: big.NewInt(1), NotAfter: time.Now().Add(24 * time.Hour),
-		DNSNames: []string{"server"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
+	authority := &x509.Certificate{Subject: pkix.Name{CommonName: "CA"}, IsCA: true, BasicConstraintsValid: true}
+	issueCertificate := func(template *x509.Certificate) *x509.Certificate {
+		template.NotAfter = time.Now().Add(24 * time.Hour)
+		encoded, err := x509.CreateCertificate(rand.Reader, template, authority, key.Public(), key)
+		require.NoError(t, err)
+		certificate, err := x509.ParseCertificate(encoded)
+		require.NoError(t, err)
+		return certificate
 	}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
-	require.NoError(t, err)
-	certificate, err := x509.ParseCertificate(encoded)
-	require.NoError(t, err)
 	roots := x509.NewCertPool()
-	roots.AddCert(certificate)
-	return &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: privateKey}}}, &tls.Config{RootCAs: roots}
+	roots.AddCert(issueCertificate(authority))
+	leaf := issueCertificate(&x509.Certificate{DNSNames: []string{"server"}, IPAddresses: []net.IP{{127, 0, 0, 1}}})
+	keyPair := tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key}
+	return &tls.Config{Certificates: []tls.Certificate{keyPair}}, &tls.Config{RootCAs: roots}
 }
 
 // fixture is a server with methodEcho and methodRead, and the options of a client that it accepts.
