@@ -103,6 +103,8 @@ type NodeStatus struct {
 	Disks          []DiskStatus `json:"disks,omitempty"`
 	// ClockSkewMs is how far the machine's clock is ahead of the median of all, or 0 if that is unknown.
 	ClockSkewMs int64 `json:"clock_skew_ms"`
+	// RecommendedSysctls has NAME=VALUE for each kernel setting that should change on the machine.
+	RecommendedSysctls []string `json:"recommended_sysctls,omitempty"`
 }
 
 // MaxNormalClockSkew is the skew above which a node's clock is reported as wrong. deploy/alerts.yml repeats it.
@@ -177,7 +179,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 		status.Nodes = append(status.Nodes, NodeStatus{
 			ID: node.Id, Name: node.Name, Role: formatEnum(node.Role.String()), Address: node.Address, Machine: node.Machine, Rack: node.Rack,
 			State: formatEnum(node.State.String()), IsDown: reported.IsDown, HeartbeatAgeMs: reported.HeartbeatAgeMs,
-			ClockSkewMs:  reported.ClockSkewMs,
+			ClockSkewMs: reported.ClockSkewMs, RecommendedSysctls: reported.RecommendedSysctls,
 			IsSlow:       node.IsSlow,
 			ReplicaCount: replicaCounts[node.Id], LeaderCount: leaderCounts[node.Id], Disks: disks[node.Id],
 		})

@@ -45,6 +45,8 @@ type Options struct {
 	// Clock is reported and corrected by the heartbeats. It defaults to that of the operating system.
 	Clock  *Clock
 	Logger *slog.Logger
+	// SysctlAdvisor, unless nil, supplies the recommendations that are logged and sent in heartbeats.
+	SysctlAdvisor rpc.SysctlAdvisor
 }
 
 // Agent runs in every node.
@@ -55,6 +57,8 @@ type Agent struct {
 	workers   sync.WaitGroup
 	witness   witness
 	heartbeat atomic.Pointer[heartbeatSource]
+	// loggedSysctls is the set of recommendations that have been logged.
+	loggedSysctls sync.Map
 	// registeredAddress is nil until Register has succeeded.
 	registeredAddress atomic.Pointer[string]
 

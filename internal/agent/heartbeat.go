@@ -125,5 +125,21 @@ func (a *Agent) buildHeartbeat() *protocol.HeartbeatRequest {
 		source.fill(request)
 	}
 	request.ClockUnixMs = a.options.Clock.readMachineClock().UnixMilli()
+	request.RecommendedSysctls = a.recommendSysctls()
 	return request
+}
+
+// recommendSysctls also logs each recommendation once.
+func (a *Agent) recommendSysctls() []string {
+	if a.options.SysctlAdvisor == nil {
+		return nil
+	}
+	settings := a.options.SysctlAdvisor.RecommendSysctls()
+	for _, setting := range settings {
+		_, isLogged := a.loggedSysctls.LoadOrStore(setting, true)
+		if !isLogged {
+			a.options.Logger.Warn("a kernel setting slows this node's connections", "recommended_sysctl", setting)
+		}
+	}
+	return settings
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -94,7 +95,22 @@ func formatStatus(status *admin.Status) string {
 	fmt.Fprintf(&text, "reclamation:  %d deletes queued, %d fragments unconfirmed (oldest %.0f s)",
 		reclamation.QueuedDeleteCount, reclamation.UnconfirmedFragmentCount, reclamation.OldestUnconfirmedAgeSeconds)
 	fmt.Fprintf(&text, ", %s being freed", humanize.IBytes(reclamation.UnreclaimedBytes))
+	writeRecommendedSysctls(&text, status.Nodes)
 	return text.String()
+}
+
+func writeRecommendedSysctls(text *strings.Builder, nodes []admin.NodeStatus) {
+	namesBySetting := map[string][]string{}
+	for _, node := range nodes {
+		for _, setting := range node.RecommendedSysctls {
+			namesBySetting[setting] = append(namesBySetting[setting], node.Name)
+		}
+	}
+	for _, setting := range slices.Sorted(maps.Keys(namesBySetting)) {
+		names := namesBySetting[setting]
+		fmt.Fprintf(text, "\nkernel:       set %s on %d of %d nodes, such as %s",
+			quoteText(setting), len(names), len(nodes), quoteText(names[0]))
+	}
 }
 
 func formatDisk(disk admin.DiskStatus) string {

@@ -74,6 +74,8 @@ func buildStatus(view *clustermap.View, observed *observation) *protocol.Cluster
 			Activity:       state.heartbeat.GetActivity(),
 			Divergences:    state.heartbeat.GetDivergences(),
 			IsDown:         node.IsDown || node.Role == protocol.Role_ROLE_METADATA && state.heartbeat == nil,
+
+			RecommendedSysctls: state.heartbeat.GetRecommendedSysctls(),
 		})
 	}
 	for _, group := range view.Groups() {

@@ -189,10 +189,11 @@ func (n *Node) connect() (err error) {
 		TicketSecrets: n.config.NodeSecrets,
 	})
 	n.onClose(n.server.Close)
+	sysctlAdvisor, _ := n.environment.Network.(rpc.SysctlAdvisor)
 	n.agent, err = agent.Open(agent.Options{
 		FS: n.environment.FS, Directory: n.environment.FS.PathJoin(n.config.DataDirectory, "agent"),
 		ClusterID: n.config.ClusterID, NodeName: n.config.Name, Router: n.router, Server: n.server, Logger: logger,
-		Clock: n.clock,
+		Clock: n.clock, SysctlAdvisor: sysctlAdvisor,
 	})
 	return err
 }

@@ -275,8 +275,10 @@ type HeartbeatRequest struct {
 	// Repeats Node.revision, which a control leader of revision 0 drops from a registration.
 	Revision uint32 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The machine's own wall clock. v0.1.0 sends 0.
-	ClockUnixMs int64         `protobuf:"varint,10,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
-	Divergences []*Divergence `protobuf:"bytes,11,rep,name=divergences,proto3" json:"divergences,omitempty"`
+	ClockUnixMs int64 `protobuf:"varint,10,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
+	// NAME=VALUE for each kernel setting that should change.
+	RecommendedSysctls []string      `protobuf:"bytes,25,rep,name=recommended_sysctls,json=recommendedSysctls,proto3" json:"recommended_sysctls,omitempty"`
+	Divergences        []*Divergence `protobuf:"bytes,11,rep,name=divergences,proto3" json:"divergences,omitempty"`
 	// Metadata servers: the recent duration of a log write, plus the round-trip time to the nearest Raft peer.
 	ReplicationDelayUs uint64 `protobuf:"varint,20,opt,name=replication_delay_us,json=replicationDelayUs,proto3" json:"replication_delay_us,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -360,6 +362,13 @@ func (x *HeartbeatRequest) GetClockUnixMs() int64 {
 		return x.ClockUnixMs
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetRecommendedSysctls() []string {
+	if x != nil {
+		return x.RecommendedSysctls
+	}
+	return nil
 }
 
 func (x *HeartbeatRequest) GetDivergences() []*Divergence {
@@ -1408,10 +1417,11 @@ type NodeStatus struct {
 	// Node.is_down, or a metadata server that did not answer for this status.
 	IsDown bool `protobuf:"varint,5,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
 	// How far the machine's clock is ahead of the median of all, or 0 if that is unknown.
-	ClockSkewMs   int64         `protobuf:"zigzag64,10,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
-	Divergences   []*Divergence `protobuf:"bytes,11,rep,name=divergences,proto3" json:"divergences,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockSkewMs        int64         `protobuf:"zigzag64,10,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
+	RecommendedSysctls []string      `protobuf:"bytes,25,rep,name=recommended_sysctls,json=recommendedSysctls,proto3" json:"recommended_sysctls,omitempty"`
+	Divergences        []*Divergence `protobuf:"bytes,11,rep,name=divergences,proto3" json:"divergences,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1484,6 +1494,13 @@ func (x *NodeStatus) GetClockSkewMs() int64 {
 		return x.ClockSkewMs
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetRecommendedSysctls() []string {
+	if x != nil {
+		return x.RecommendedSysctls
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetDivergences() []*Divergence {
@@ -1696,7 +1713,7 @@ const file_control_proto_rawDesc = "" +
 	"\bstart_id\x18\x04 \x01(\x06R\astartId\"<\n" +
 	"\tSyncCount\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x8f\x03\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc0\x03\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12)\n" +
 	"\x05disks\x18\x02 \x03(\v2\x13.cpstore.DiskReportR\x05disks\x12,\n" +
@@ -1706,7 +1723,8 @@ const file_control_proto_rawDesc = "" +
 	"\bactivity\x18\x05 \x01(\v2\x11.cpstore.ActivityR\bactivity\x12\x1a\n" +
 	"\brevision\x18\x06 \x01(\rR\brevision\x12\"\n" +
 	"\rclock_unix_ms\x18\n" +
-	" \x01(\x03R\vclockUnixMs\x125\n" +
+	" \x01(\x03R\vclockUnixMs\x12/\n" +
+	"\x13recommended_sysctls\x18\x19 \x03(\tR\x12recommendedSysctls\x125\n" +
 	"\vdivergences\x18\v \x03(\v2\x13.cpstore.DivergenceR\vdivergences\x120\n" +
 	"\x14replication_delay_us\x18\x14 \x01(\x04R\x12replicationDelayUs\"K\n" +
 	"\n" +
@@ -1793,7 +1811,7 @@ const file_control_proto_rawDesc = "" +
 	"\x19repaired_bytes_per_second\x18\b \x01(\x01R\x16repairedBytesPerSecond\x12;\n" +
 	"\x1areclaimed_bytes_per_second\x18\t \x01(\x01R\x17reclaimedBytesPerSecond\x122\n" +
 	"\x15degraded_stripe_count\x18\n" +
-	" \x01(\x04R\x13degradedStripeCount\"\x9d\x02\n" +
+	" \x01(\x04R\x13degradedStripeCount\"\xce\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
@@ -1802,7 +1820,8 @@ const file_control_proto_rawDesc = "" +
 	"\bactivity\x18\x04 \x01(\v2\x11.cpstore.ActivityR\bactivity\x12\x17\n" +
 	"\ais_down\x18\x05 \x01(\bR\x06isDown\x12\"\n" +
 	"\rclock_skew_ms\x18\n" +
-	" \x01(\x12R\vclockSkewMs\x125\n" +
+	" \x01(\x12R\vclockSkewMs\x12/\n" +
+	"\x13recommended_sysctls\x18\x19 \x03(\tR\x12recommendedSysctls\x125\n" +
 	"\vdivergences\x18\v \x03(\v2\x13.cpstore.DivergenceR\vdivergences\"\xac\x01\n" +
 	"\vGroupStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +

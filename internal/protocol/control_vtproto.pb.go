@@ -131,6 +131,11 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 		}
 		r.Groups = tmpContainer
 	}
+	if rhs := m.RecommendedSysctls; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RecommendedSysctls = tmpContainer
+	}
 	if rhs := m.Divergences; rhs != nil {
 		tmpContainer := make([]*Divergence, len(rhs))
 		for k, v := range rhs {
@@ -507,6 +512,11 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 		}
 		r.Disks = tmpContainer
 	}
+	if rhs := m.RecommendedSysctls; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RecommendedSysctls = tmpContainer
+	}
 	if rhs := m.Divergences; rhs != nil {
 		tmpContainer := make([]*Divergence, len(rhs))
 		for k, v := range rhs {
@@ -773,6 +783,15 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	}
 	if this.ReplicationDelayUs != that.ReplicationDelayUs {
 		return false
+	}
+	if len(this.RecommendedSysctls) != len(that.RecommendedSysctls) {
+		return false
+	}
+	for i, vx := range this.RecommendedSysctls {
+		vy := that.RecommendedSysctls[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1330,6 +1349,15 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 			}
 		}
 	}
+	if len(this.RecommendedSysctls) != len(that.RecommendedSysctls) {
+		return false
+	}
+	for i, vx := range this.RecommendedSysctls {
+		vy := that.RecommendedSysctls[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1662,6 +1690,17 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RecommendedSysctls) > 0 {
+		for iNdEx := len(m.RecommendedSysctls) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RecommendedSysctls[iNdEx])
+			copy(dAtA[i:], m.RecommendedSysctls[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RecommendedSysctls[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xca
+		}
 	}
 	if m.ReplicationDelayUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicationDelayUs))
@@ -2695,6 +2734,17 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RecommendedSysctls) > 0 {
+		for iNdEx := len(m.RecommendedSysctls) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RecommendedSysctls[iNdEx])
+			copy(dAtA[i:], m.RecommendedSysctls[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RecommendedSysctls[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xca
+		}
+	}
 	if len(m.Divergences) > 0 {
 		for iNdEx := len(m.Divergences) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Divergences[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3043,6 +3093,12 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.ReplicationDelayUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicationDelayUs))
+	}
+	if len(m.RecommendedSysctls) > 0 {
+		for _, s := range m.RecommendedSysctls {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3438,6 +3494,12 @@ func (m *NodeStatus) SizeVT() (n int) {
 		for _, e := range m.Divergences {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RecommendedSysctls) > 0 {
+		for _, s := range m.RecommendedSysctls {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -4249,6 +4311,38 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecommendedSysctls", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecommendedSysctls = append(m.RecommendedSysctls, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6724,6 +6818,38 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			if err := m.Divergences[len(m.Divergences)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecommendedSysctls", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecommendedSysctls = append(m.RecommendedSysctls, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

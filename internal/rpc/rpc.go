@@ -34,6 +34,12 @@ type Network interface {
 	Listen(address string) (net.Listener, error)
 }
 
+// SysctlAdvisor is a Network whose speed depends on kernel settings that a socket cannot override.
+type SysctlAdvisor interface {
+	// RecommendSysctls returns NAME=VALUE for each setting that should change.
+	RecommendSysctls() []string
+}
+
 // TCP is the operating system's Network.
 type TCP struct{}
 

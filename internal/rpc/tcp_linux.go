@@ -2,8 +2,10 @@ package rpc
 
 import (
 	"os"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -16,14 +18,32 @@ const (
 	initialWindowSegments = 10
 	// burstBytes holds a fragment of a small object.
 	burstBytes = 64 << 10
+	// minListenBacklog lets thousands of clients reconnect at once. A dropped SYN delays one by a second.
+	minListenBacklog = 4096
 
 	slowStartAfterIdleSysctl = "net.ipv4.tcp_slow_start_after_idle"
+	backlogSysctl            = "net.core.somaxconn"
 )
 
 var (
 	getDefaultCongestionControl = sync.OnceValue(func() string { return readSysctl("net.ipv4.tcp_congestion_control") })
 	hasSlowStartAfterIdle       = sync.OnceValue(func() bool { return readSysctl(slowStartAfterIdleSysctl) != "0" })
+	getListenBacklog            = sync.OnceValues(func() (int, error) { return strconv.Atoi(readSysctl(backlogSysctl)) })
+	// hasSmallIdleWindow is set once avoidSlowStart has found an affected connection.
+	hasSmallIdleWindow atomic.Bool
 )
+
+// RecommendSysctls implements SysctlAdvisor.
+func (TCP) RecommendSysctls() (settings []string) {
+	backlog, err := getListenBacklog()
+	if (err == nil) && (backlog < minListenBacklog) {
+		settings = append(settings, backlogSysctl+"="+strconv.Itoa(minListenBacklog))
+	}
+	if hasSmallIdleWindow.Load() {
+		settings = append(settings, slowStartAfterIdleSysctl+"=0")
+	}
+	return settings
+}
 
 // readSysctl returns "" if the value is unreadable.
 func readSysctl(name string) string {
@@ -51,6 +71,7 @@ func avoidSlowStart(socket syscall.RawConn) {
 	_ = socket.Control(func(fd uintptr) {
 		segmentBytes, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG)
 		if err == nil && initialWindowSegments*segmentBytes < burstBytes {
+			hasSmallIdleWindow.Store(true)
 			_ = setCongestionControl(fd, getDefaultCongestionControl())
 		}
 	})

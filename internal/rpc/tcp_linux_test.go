@@ -3,6 +3,7 @@ package rpc
 import (
 	"fmt"
 	"net"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -45,4 +46,6 @@ func TestCongestionControlFollowsSegmentSize(t *testing.T) {
 			})
 		}
 	}
+	isRecommended := slices.Contains(TCP{}.RecommendSysctls(), "net.ipv4.tcp_slow_start_after_idle=0")
+	require.Equal(t, hasSlowStartAfterIdle(), isRecommended)
 }
