@@ -14,8 +14,11 @@ import (
 const (
 	// A key is contended once a swap fails while minContenderCount others are undecided.
 	minContenderCount = 4
-	// maxRefusalDelay bounds how long the reply to a failed swap is held.
-	maxRefusalDelay = time.Second
+	// The reply to a failed swap is held for up to refusalDelay. If the client's deadline is known, each such period
+	// with minProgressTurnCount turns starts another, up to maxRefusalDelay in all.
+	refusalDelay         = time.Second
+	maxRefusalDelay      = 2500 * time.Millisecond
+	minProgressTurnCount = 64
 	// turnTimeout bounds how long a proposal is deferred, and how long a key stays contended without a commit.
 	turnTimeout = 250 * time.Millisecond
 	// Proposals are deferred for at most one part in deferralDivisor of the time, after a burst of turnTimeout.
@@ -75,6 +78,7 @@ type swapQueue struct {
 	// maxServedTicket is the highest ticket that has had a turn.
 	maxServedTicket uint64
 
+	turnCount int
 	// turnTimer is set exactly while the key is contended.
 	turnTimer *time.Timer
 	// priorityWriter, unless nil, is the writer whose proposal deferredProposals wait for.
@@ -187,14 +191,26 @@ func (s *swapScheduler) holdRefusalLocked(queue *swapQueue, request *swapRequest
 	refusal := &heldRefusal{writer: request.writer, ticket: queue.assignTicket(request.writer), send: send}
 	queue.refusals = slices.Insert(queue.refusals, queue.findIndexAfter(refusal.ticket), refusal)
 
-	delay := async.AddJitter(maxRefusalDelay, 50, 100)
+	maxDelay := refusalDelay
 	if !request.deadline.IsZero() {
-		delay = min(delay, time.Until(request.deadline)/2)
+		maxDelay = min(maxRefusalDelay, time.Until(request.deadline)/2)
 	}
+	s.scheduleReleaseLocked(queue, refusal, time.Now().Add(maxDelay))
+}
+
+// scheduleReleaseLocked releases a refusal that gets no turn, at expiry or earlier if the key commits slowly.
+func (s *swapScheduler) scheduleReleaseLocked(queue *swapQueue, refusal *heldRefusal, expiry time.Time) {
+	startTurnCount := queue.turnCount
+	delay := min(async.AddJitter(refusalDelay, 50, 100), time.Until(expiry))
 	refusal.timer = time.AfterFunc(delay, func() {
 		s.mutex.Lock()
 		defer s.unlockAndRunActions()
-		if index := slices.Index(queue.refusals, refusal); index >= 0 {
+		index := slices.Index(queue.refusals, refusal)
+		switch {
+		case index < 0:
+		case queue.turnCount-startTurnCount >= minProgressTurnCount && time.Until(expiry) > 0:
+			s.scheduleReleaseLocked(queue, refusal, expiry)
+		default:
 			s.releaseRefusalsLocked(queue, index, index+1)
 		}
 	})
@@ -234,6 +250,7 @@ func (s *swapScheduler) startTurnLocked(key swapKey, queue *swapQueue) {
 	if len(queue.refusals) == 0 {
 		return
 	}
+	queue.turnCount++
 	index := 0
 	if time.Until(queue.budgetTime) <= 0 {
 		queue.priorityWriter = queue.refusals[0].writer

@@ -149,6 +149,23 @@ func TestBackoffOfLosersDoesNotStallTheKey(t *testing.T) {
 	}
 }
 
+func TestRefusalDelayIsBoundedOnABusyKey(t *testing.T) {
+	maxDelaysByTimeout := map[time.Duration]time.Duration{time.Minute: maxRefusalDelay, time.Second: time.Second / 2}
+	for timeout, expectedDelay := range maxDelaysByTimeout {
+		runWithMockKey(t, func(t *testing.T, key *mockKey) {
+			// One round of turns takes 4 s.
+			roundTrips := slices.Repeat([]time.Duration{time.Millisecond}, 1000)
+			var writers sync.WaitGroup
+			defer writers.Wait()
+			writers.Go(func() { key.runWriterLoops(roundTrips, 0, 3*time.Second) })
+			time.Sleep(100 * time.Millisecond)
+			startTime := time.Now()
+			require.False(t, key.swapVersion(len(roundTrips), 1, startTime.Add(timeout)))
+			require.InDelta(t, expectedDelay, time.Since(startTime), float64(commitLatency))
+		})
+	}
+}
+
 func TestHeldRefusalsAreBounded(t *testing.T) {
 	runWithMockKey(t, func(t *testing.T, key *mockKey) {
 		const excessCount = 100
