@@ -4,7 +4,7 @@
 
 A put waits for the slowest of k+m servers and a get for the slowest of up to k, so one paused server would stall a large share of all operations. A hedge cures that, but costs requests exactly when the cluster may be overloaded. It is worst for a range read, where decoding turns one request into k.
 
-## Design
+## First design
 
 `internal/stripeio` keeps these per process, separately for reads and writes.
 
@@ -39,3 +39,38 @@ The wrong guess was that a lost hedge says something about the next second. Most
 ## On real processes
 
 One run of `cpstore bench --workload peak --rate 8000` for 6 s, on tmpfs with 4+2 coding, with two of eight storage servers stopped by SIGSTOP in the middle: no error; get p99 3.5 ms and max 15 ms; put p99 26 ms and max 52 ms.
+
+## Second design: the median, and a delay that follows the budget
+
+Two slow servers of eight raised the mean until the delay exceeded their latency. Nothing was hedged, so nothing became a
+suspect. And a suspicion of 20 ms is useless to a client that contacts a server every 2 s.
+
+| Mechanism | Value | Reason |
+|---|---|---|
+| Hedge delay | 1.5 × the median of the last 64 requests to all servers (3 × for bulk), rising 8-fold as the budget drains | A minority cannot move a median. The budget goes to the slowest requests. |
+| Penalty | Two more hedges, for a hedge that the original outran and for `OVERLOADED` | Futile hedging falls below 2% of the requests. |
+| Slowness | Per server, a moving average of the logarithm of the relative latency | Small reads rank their sources by it. Above 3 × a server is avoided, unless that narrows a stripe's spread over racks. |
+| Suspects | Only after a failure | Slowness replaces the lost hedge. |
+| Outside the budget | Only once another server has answered, or after 2 s | A client that stalled for 1 s sent 40% more requests; now 4%. |
+
+Counting the age of a lost request as a latency was a mistake: the delay then fed its own median, and with most
+servers paused a read took 4.7 s.
+
+One client at 63 operations a second, 240 mock servers with medians of 7 to 14 ms, simulated time, three runs; p99 in ms:
+
+| Latency | Get, before; after | Staging, before; after | Extra requests, before; after |
+|---|---|---|---|
+| Lognormal, σ = 0.8 | 78–79; 61 | 93–97; 70–72 | 0.5%; 2.6% |
+| σ = 0.4, and 1% take 200 ms more | 54–56; 37–38 | 64–67; 42–46 | 1.1%; 2.4% |
+| σ = 0.4, and 5% of the servers are 6 × slower | 67–73; 30–31 | 100–120; 43–45 | 1.8%; 2.0% |
+
+Real processes on 4 cores, `peak` at 2,000 ops/s for 10 s, two of eight servers running for 10 ms of every 100; p99 in ms:
+
+| Clients | Get, before | Get, after | Put, before | Put, after |
+|---|---|---|---|---|
+| 1 | 10, 9, 8 | 6, 8, 5 | 98, 100, 98 | 13, 13, 12 |
+| 32 | 63, 15, 66 | 9, 34, 4 | 100, 101, 97 | 12, 46, 6 |
+
+**Cost**, together with reads of any k fragments (`16859f9`): `peak` at 25,000 ops/s on 32 cores took 790 and 799 µs per operation,
+against 780 and 790 µs, at the same p99. In a third pair the host withheld over 100 CPU seconds from each run. The old code then had a get
+p99 of 137 ms, and the new code collapsed to 11 s, with errors. The cause was not established.
