@@ -141,7 +141,8 @@ func TestSubstituteKeepsTheSpreadOverRacks(t *testing.T) {
 	// Disks 1 and 4 share a rack.
 	picker := NewPicker(clustermap.New(newMap(6, 1, 3)))
 	require.EqualValues(t, 4, picker.PickSubstitute(1, []uint32{2, 3}, func(diskID uint32) bool { return diskID == 1 }))
-	require.EqualValues(t, 1, picker.PickSubstitute(1, []uint32{2, 3}, func(diskID uint32) bool { return diskID%3 == 1 }))
+	isInFirstRack := func(diskID uint32) bool { return diskID%3 == 1 }
+	require.EqualValues(t, 1, picker.PickSubstitute(1, []uint32{2, 3}, isInFirstRack))
 }
 
 func TestCachesAreDistinctFromEachOtherAndFromHolders(t *testing.T) {

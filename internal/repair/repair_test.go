@@ -191,7 +191,17 @@ func TestRolledBackDiskIsAuditedPromptly(t *testing.T) {
 
 func TestFlippedBitIsRepaired(t *testing.T) {
 	for name, discover := range map[string]func(*fixture){
-		"after a read": (*fixture).requireReadable,
+		"after a read": func(f *fixture) {
+			// A read of the whole object takes any k fragments, but this range needs the damaged one.
+			options := client.GetOptions{Range: &client.Range{Length: 64}}
+			reader, err := f.store.Get(f.t.Context(), bucket, "object-0", options)
+			require.NoError(f.t, err)
+			defer reader.Close()
+			content, err := io.ReadAll(reader)
+			require.NoError(f.t, err)
+			require.Equal(f.t, f.objects["object-0"][:64], content)
+			f.requireReadable()
+		},
 		"after a check and the continuous audit": func(f *fixture) {
 			require.EqualValues(f.t, 1, f.checkCluster(true).DegradedStripeCount)
 			time.Sleep(repairDelay)

@@ -38,7 +38,8 @@ func (c *testCluster) stageHotObject() *hotObject {
 	c.t.Cleanup(h.router.Close)
 	_, err := h.router.Refresh(c.t.Context())
 	require.NoError(c.t, err)
-	h.stripe, err = stripeio.New(h.router).Stage(c.t.Context(), protocol.NewAttemptID(testBucketID, 0, time.Now()), h.data)
+	attemptID := protocol.NewAttemptID(testBucketID, 0, time.Now())
+	h.stripe, err = stripeio.New(h.router).Stage(c.t.Context(), attemptID, h.data)
 	require.NoError(c.t, err)
 	for index, node := range nodes {
 		if slices.Contains(h.stripe.DiskIds, uint32(index+1)) {
@@ -102,7 +103,8 @@ func TestFailingCachesOnlyDelayReads(t *testing.T) {
 			n.replaceCacheEntries(func(entry *cacheEntry) { entry.data = make([]byte, len(entry.data)) })
 		},
 		"not found": func(n *testNode) {
-			n.replaceCacheEntries(func(entry *cacheEntry) { entry.err = protocol.Errorf(protocol.Code_NOT_FOUND, "injected") })
+			err := protocol.Errorf(protocol.Code_NOT_FOUND, "injected")
+			n.replaceCacheEntries(func(entry *cacheEntry) { entry.err = err })
 		},
 	}
 	for name, injectFault := range faults {
@@ -152,7 +154,8 @@ func TestCacheChecksGrantsAndExpires(t *testing.T) {
 		require.Equal(t, stored.data, data)
 		other.requireCode(protocol.Code_PERMISSION_DENIED, "writer", stored.newCachedRead(1))
 		other.requireCode(protocol.Code_INVALID_ARGUMENT, "reader", stored.newCachedRead(0))
-		other.requireCode(protocol.Code_INVALID_ARGUMENT, "reader", stored.newCachedRead(stripeio.MaxCachedBlockCount+1))
+		oversizedRead := stored.newCachedRead(stripeio.MaxCachedBlockCount + 1)
+		other.requireCode(protocol.Code_INVALID_ARGUMENT, "reader", oversizedRead)
 		other.requireCode(protocol.Code_UNAVAILABLE, "reader", newTestFragment(99, 0, 1).newCachedRead(1))
 
 		_, err = holder.call(protocol.NodeKeyID, stored.newDelete())

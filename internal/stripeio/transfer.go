@@ -57,7 +57,9 @@ func New(router *routing.Router) *Transfer {
 func (t *Transfer) getPickers() *pickers {
 	view, cached := t.router.View(), t.pickers.Load()
 	if cached == nil || cached.view != view {
-		cached = &pickers{view, placement.NewPicker(view), placement.NewFallbackPicker(view), placement.NewCacheRing(view)}
+		cached = &pickers{
+			view, placement.NewPicker(view), placement.NewFallbackPicker(view), placement.NewCacheRing(view),
+		}
 		t.pickers.Store(cached)
 	}
 	return cached
