@@ -63,7 +63,7 @@ var mutants = []mutant{
 	},
 	{
 		name:             "attestation-check",
-		faultKinds:       "isolate-leader",
+		faultKinds:       "depose-leader",
 		simulatedFlags:   []string{"-duration=4m"},
 		expectedPromises: []history.Promise{history.Linearizability},
 		substitutions: []substitution{{
