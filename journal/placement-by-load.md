@@ -47,3 +47,8 @@ plus the round trip to its nearest peer: if even that one is long, the cause is 
 The threshold is relative to the median, because every machine of a congested cluster has delays of 100 ms.
 
 With `SIGSTOP` on the control leader of three servers, the p99 was about 285 ms for 17 to 18 s, and then the slowest operation took 5 to 12 ms (two runs).
+
+In that version the control leader alone counted 8 delayed heartbeats. A paused control leader loses and regains its group, which divided the count
+among leaders: 2 of 40 simulations took over 20 s. Each server now reports the median of its last 9 samples, and the leader counts 4.
+That left 2 of 150. A slow server sees its peers flap, so it now hands over without waiting 3 s for a stable successor.
+Then none of 420 did.

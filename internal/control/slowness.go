@@ -12,7 +12,7 @@ const (
 	minSlowDelay    = 40 * time.Millisecond
 	slowDelayFactor = 4
 	// A server is slow once it was delayed in slowScore more of the recent observations than it was not.
-	slowScore = 8
+	slowScore = 4
 	// It stays slow until it has not been delayed for its recovery period. Its own load may have been the cause, so the
 	// period doubles if it becomes slow again within maxRecoveryPeriod.
 	minRecoveryPeriod = 30 * time.Second

@@ -32,7 +32,7 @@ func TestOnlyPersistentOutlierIsMarkedSlow(t *testing.T) {
 	}
 	require.Empty(t, reportDelays(time.Minute, 30, 1, 1, 1, 1), "below minSlowDelay")
 	require.Empty(t, reportDelays(time.Minute, 400, 100, 150, 120, 90), "all are congested")
-	require.Empty(t, reportDelays(6*time.Second, 900, 1, 1, 1, 1), "one pause")
+	require.Empty(t, reportDelays(3*time.Second, 900, 1, 1, 1, 1), "one pause")
 	require.Empty(t, reportDelays(time.Minute, 1, 1, 1, 1, 1))
 	for _, recoveryPeriod := range []time.Duration{minRecoveryPeriod, 2 * minRecoveryPeriod, 4 * minRecoveryPeriod} {
 		require.Equal(t, []uint32{1}, reportDelays(10*time.Second, 150, 1, 1, 1, 1))

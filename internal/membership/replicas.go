@@ -118,10 +118,12 @@ func (m *Member) balanceLeaders(view *clustermap.View, healthyTimes map[uint32]t
 			continue
 		}
 		healthyTime, wasHealthy := healthyTimes[status.GroupID]
+		// A slow server sees its peers flap, so it might never find one stable.
+		isDue := time.Since(healthyTime) >= stablePeriod || view.Node(m.self.Id).GetIsSlow()
 		switch {
 		case !wasHealthy:
 			updatedTimes[status.GroupID] = time.Now()
-		case time.Since(healthyTime) < stablePeriod || transferCount == maxTransfersPerInterval:
+		case !isDue || transferCount == maxTransfersPerInterval:
 			updatedTimes[status.GroupID] = healthyTime
 		default:
 			m.host.TransferLeadership(status.GroupID, nodeID)

@@ -1,11 +1,34 @@
 package metadata
 
-import "github.com/curlew-genomics/cpstore/internal/protocol"
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// delayHistory holds the replication delays at the latest heartbeats. The server filters them itself, because a slow
+// server can cause elections, and each new control leader starts without a history.
+type delayHistory struct {
+	mutex     sync.Mutex
+	samples   [9]time.Duration
+	nextIndex int
+}
+
+func (h *delayHistory) addSample(delay time.Duration) (median time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.samples[h.nextIndex] = delay
+	h.nextIndex = (h.nextIndex + 1) % len(h.samples)
+	sorted := slices.Sorted(slices.Values(h.samples[:]))
+	return sorted[len(sorted)/2]
+}
 
 // fillHeartbeat reports the groups that the server leads. It reads only cached state.
 func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 	request.SyncCount = &protocol.SyncCount{StoreId: s.host.StoreID(), Count: s.host.SyncCount()}
-	delay := s.host.GetSyncDuration() + s.transport.pool.GetMinRoundTripTime()
+	delay := s.delays.addSample(s.host.GetSyncDuration() + s.transport.pool.GetMinRoundTripTime())
 	request.ReplicationDelayUs = uint64(max(delay.Microseconds(), 1))
 	activity := &protocol.Activity{}
 	activity.CommitLatencyCounts, activity.CommitCount = s.metrics.commitLatency.listCounts()

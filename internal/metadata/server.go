@@ -93,6 +93,7 @@ type Server struct {
 	waiterCount     atomic.Int64
 	deleteSlots     *semaphore.Weighted
 	deletingDiskIDs sync.Map
+	delays          delayHistory
 }
 
 // Start recovers the local store and returns. The server then forms or joins the cluster in the background.
