@@ -74,3 +74,7 @@ Real processes on 4 cores, `peak` at 2,000 ops/s for 10 s, two of eight servers 
 **Cost**, together with reads of any k fragments (`16859f9`): `peak` at 25,000 ops/s on 32 cores took 790 and 799 µs per operation,
 against 780 and 790 µs, at the same p99. In a third pair the host withheld over 100 CPU seconds from each run. The old code then had a get
 p99 of 137 ms, and the new code collapsed to 11 s, with errors. The cause was not established.
+
+Under overload on 4 cores (14,000 ops/s offered for 5 s), the old code delivered 12,435, 13,895 and 8,394 ops/s, and the new code
+11,080, 10,337 and 7,895. Four more pairs at 16,000 varied sixfold with the host's load, so a loss is neither shown nor excluded.
+Hedges do not explain one: the old code hedged 7 to 11% of its first 40,000 requests and 1 to 12% later, the new code 6 to 9% and 1 to 2%.
