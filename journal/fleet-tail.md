@@ -1,0 +1,52 @@
+# The fleet's rate, and the tail that remains
+
+v0.1.0 delivered 38,670 ops/s when 190,000 were offered to 240 servers. These runs follow the changes for [hot lookups](hot-lookups.md),
+[overload](overload.md) and [Raft's packets](raft-packets.md), whose entries give each change's own gain. Here they were measured only
+together. The final figures are in [scale](../docs/scale.md). Every row below is one exploratory run of 10 to 15 s.
+
+## A quarter of the fleet, with generators of two cores
+
+| 47,500 ops/s offered; a new cluster for each pair | Delivered | Get p50; p99, ms | Errors; refusals |
+|---|---|---|---|
+| floor | 47,480 | 16; 98 | |
+| before the speed work (`09c3b67`) | 42,235 | 58; 18,088 | 70,023; 0, with a 5 s request timeout |
+| floor | 47,641 | 17; 80 | |
+| after most of it (`6e033b1`) | 47,333 | 61; 545 | 0; 12,605 |
+
+**The generators that fall behind** were blamed on the `GOMAXPROCS` governor. They no longer had one, and a few of the 40 still collapsed.
+Their machines were near saturation under the floor too, with up to 23% of their time stolen. The worst sent 40% more bytes than the median,
+which points to hedges and restaging as the feedback. With client-side admission the worst generator delivered 1,046 of its 1,187 ops/s
+instead of 261. At full size the floor itself failed on two-core generators (get p99 4.5 s at 190,000 ops/s, in a cluster that also had two
+machines with broken links), so the final runs use three cores.
+
+**Overload**, on the second of those clusters: 24,000, then 100,000 for 15 s, then 24,000 ops/s. It delivered 55,400 during the overload, with
+no error, and the p99 was normal one second after its end. The closed-loop ceiling was not measured there.
+
+**Conditional writers**, on the same cluster: 500 writers made 40 swaps/s. A single writer was not measured.
+
+## Tried without a gain
+
+A lookup spent about 19 ms inside its metadata server at 47,500 ops/s, where the kernel's round trip to the other replicas was 10 to 20 ms.
+These runs used 8 metadata machines and 5 KiB objects at that rate.
+
+| Change | Get p50; p99, ms | Unchanged build |
+|---|---|---|
+| `GOGC=800` on the servers, since a trace showed goroutines waiting in GC assists | 20; 87, 22; 218, 21; 322 | 23; 79 |
+| The same with `GOMAXPROCS=2` | 28; 177 | |
+| Start a confirmation round after 1 ms, without waiting for the previous one | 17; 63, 16; 64 | 18; 61, 15; 60 |
+| The same after 2 ms, with Raft's pacing limited to 1.5 ms | 17; 72, 14; 59 | the same |
+
+None was kept. The three runs of the first row are of one configuration, so a p99 from 10 s on these machines can vary fourfold. The last two
+rows are of a later build, which flushes outgrown memtables. Before that, a 1.4 s stall of many shards had coincided with a burst of disk
+writes on most metadata servers.
+
+## What the five-minute run suggests
+
+The get p99 of single seconds ranged from 111 ms to 3.4 s, and was lower in the second half. None of these causes has been isolated:
+
+- The first two minutes were the worst. The logs of the run show leaders being moved, peers declared silent, and a server marked slow,
+  although no fault was injected.
+- The disk rebalancer ran throughout, on nearly empty disks, and each of its cycles scans a shard. Its threshold is relative to the mean
+  utilization, and the short `repair_delay` makes it run more often.
+- The busiest metadata machine receives only 18% more packets than the median, so the hot shard's lookups no longer bind. All of them use
+  about 2.7 of 4 cores, of which cpstore has 1.2. Applying entries was 29% of that in a profile of the quarter fleet.
