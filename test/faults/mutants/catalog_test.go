@@ -37,10 +37,14 @@ var mutants = []mutant{
 		name:             "read-lease",
 		faultKinds:       "duplicate",
 		expectedPromises: []history.Promise{history.Retention},
-		substitutions: []substitution{{
-			"internal/shard/garbage.go",
-			"computeGarbageDelayMs() uint64 {", "computeGarbageDelayMs() uint64 { if true { return 0 }",
-		}},
+		substitutions: []substitution{
+			{
+				"internal/shard/garbage.go",
+				"computeGarbageDelayMs() uint64 {", "computeGarbageDelayMs() uint64 { if true { return 0 }",
+			},
+			// With a delay of 0, the garbage queue's cursor enters the slot that still receives rows.
+			{"internal/shard/assertions.go", "bytes.Compare(position, processed) >= 0", "position != nil"},
+		},
 	},
 	{
 		name:             "outcome-record",
