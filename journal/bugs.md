@@ -94,3 +94,12 @@ The old `keep` then confirmed the new copy, which only the daily pass would have
 The first guesses, a damaged index and a rebalancing move, were wrong. A build that logged the race saw none in 17 ordinary runs. With
 nine requests in ten duplicated, one run logged it twice and left two orphans; another logged none and left none. A verdict now
 confirms only what was written before it was requested. Test: `TestDelayedKeepVerdictDoesNotConfirmLaterWrite`.
+
+## A clock that was years behind stopped a server with TLS
+
+In simulated seed 5034, a gateway restarted with its clock nine years behind and exited: the certificates, backdated by 30 days, were
+not yet valid. A running server verifies them against the cluster's time, but it needs a connection to learn that time.
+
+Retrying would have left the server down for as long as its clock was wrong. Verifying at no earlier than the CA's start would still
+refuse the node certificates that a later `init` issues. The start date protects nothing in a private CA, so certificates now start at the
+Unix epoch, and verification is unchanged. Test: `TestProcessesWithResetClocksConnectOverTLS`.

@@ -15,11 +15,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
-const (
-	certificateLifetime = 10 * 365 * 24 * time.Hour
-	// certificateBackdating tolerates clocks that are behind.
-	certificateBackdating = 30 * 24 * time.Hour
-)
+const certificateLifetime = 10 * 365 * 24 * time.Hour
 
 // keyPair holds a certificate and its private key in PEM.
 type keyPair struct {
@@ -70,8 +66,9 @@ func createKeyPair(template *x509.Certificate, issuer *tls.Certificate) (keyPair
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	now := time.Now()
-	template.NotBefore, template.NotAfter = now.Add(-certificateBackdating), now.Add(certificateLifetime)
+	// A process whose clock is behind, even one reset to the Unix epoch, must connect to learn the cluster's time.
+	template.NotBefore = time.Unix(0, 0)
+	template.NotAfter = time.Now().Add(certificateLifetime)
 	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	if err != nil {
 		return keyPair{}, fmt.Errorf("create the certificate of %s: %w", template.Subject.CommonName, err)

@@ -189,14 +189,14 @@ func TestNoSingleServerClockRefusesAPut(t *testing.T) {
 
 func TestServersCheckCertificatesAgainstClusterTime(t *testing.T) {
 	runSimulation(t, func(options *simcluster.Options) { options.TLS = true }, func(t *testing.T, f *fixture) {
-		const offset = -365 * 24 * time.Hour
+		const offset = 11 * 365 * 24 * time.Hour
 		clientConfig := f.NewClientConfig("skewed")
 		clientConfig.WallClock = func() time.Time { return time.Now().Add(offset) }
 		router, err := clientConfig.NewRouter(nil)
 		require.NoError(t, err)
 		defer router.Close()
 		_, err = router.WaitForView(f.newContext(time.Second), 1)
-		require.ErrorContains(t, err, "not yet valid")
+		require.ErrorContains(t, err, "certificate has expired")
 
 		time.Sleep(10 * time.Second)
 		f.GetNode("storage-1").SetClockOffset(offset)
@@ -205,6 +205,37 @@ func TestServersCheckCertificatesAgainstClusterTime(t *testing.T) {
 		status, err := f.GetStatus()
 		require.NoError(t, err)
 		require.Zero(t, status.DownNodeCount)
+	})
+}
+
+func TestProcessesWithResetClocksConnectOverTLS(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		options.TLS = true
+		options.GatewayCount = 1
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		offset := time.Until(time.Unix(0, 0))
+		clientConfig := f.NewClientConfig("skewed")
+		clientConfig.WallClock = func() time.Time { return time.Now().Add(offset) }
+		router, err := clientConfig.NewRouter(nil)
+		require.NoError(t, err)
+		defer router.Close()
+		_, err = router.WaitForView(f.newContext(time.Second), 1)
+		require.NoError(t, err)
+
+		for _, name := range []string{"gateway-1", "storage-1", "metadata-1"} {
+			node := f.GetNode(name)
+			node.Kill()
+			node.SetClockOffset(offset)
+			f.startNodes(node)
+			time.Sleep(10 * time.Second)
+			status, err := f.GetStatus()
+			require.NoError(t, err)
+			require.Zero(t, status.DownNodeCount, name)
+			f.putObjects()
+			node.SetClockOffset(0)
+		}
+		f.requireContents()
 	})
 }
 
