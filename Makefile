@@ -64,8 +64,10 @@ test-release: dist
 test-upgrade:
 	GOFLAGS="$$GOFLAGS -tags=upgrade,assertions" go test -count 1 -timeout 20m -v -run Upgrade ./test/operations
 
+# go vet covers the files that the build tags in .golangci.yml exclude: !assertions and !linux.
 lint:
 	go vet ./...
+	GOOS=darwin go vet ./internal/localfile ./internal/rpc
 	$(GOLANGCI_LINT) run
 
 # Requires protoc.
