@@ -23,7 +23,7 @@ test:
 
 # -cpu 1 avoids a ThreadSanitizer abort inside testing/synctest (golang/go#78156).
 test-race:
-	go test -tags assertions -race -short -cpu 1 -timeout 45m ./...
+	go test -tags assertions -race -short -cpu 1 -timeout 45m -exec $(CURDIR)/scripts/exec-tests.sh ./...
 
 # Installs real S3 clients, with micromamba into .tools/ and with apt-get, and runs them against a local cluster.
 test-clients:

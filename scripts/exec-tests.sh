@@ -1,0 +1,16 @@
+#!/usr/bin/env bash
+# The -exec wrapper of `make test-race`. -cpu 1 limits a process to one core, so each
+# test of the packages that simulate many clusters runs in a process of its own.
+#
+# Usage: exec-tests.sh TEST_BINARY [FLAG...]
+set -euo pipefail
+
+case $PWD in
+*/test/metadata | */internal/repair | */internal/s3)
+	"$1" -test.list '^(Test|Fuzz|Example)' |
+		xargs --max-procs $((($(nproc) + 1) / 2)) -I '{}' "$@" -test.run '^{}$'
+	;;
+*)
+	exec "$@"
+	;;
+esac
