@@ -18,7 +18,7 @@ func NewGenesis(settings *protocol.Settings, metadataNodes []*protocol.Node, adm
 		node.Id = uint32(index + 1)
 		genesis.GenesisId ^= node.StoreId
 		node.Role = protocol.Role_ROLE_METADATA
-		node.Machine = cmp.Or(node.Machine, node.Name)
+		node.Machine = node.GetMachineOrName()
 	}
 	for shardID := range settings.ShardCount {
 		genesis.Groups = append(genesis.Groups, &protocol.Group{Id: shardID})

@@ -1,18 +1,17 @@
 package control
 
 import (
-	"cmp"
 	"math"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-func getMachine(node *protocol.Node) string { return cmp.Or(node.GetMachine(), node.GetName()) }
-
 // checkLabels refuses a new spelling of another node's name, machine or rack. registered is nil for a new node.
 func (d *draft) checkLabels(registered, listed *protocol.Node) error {
 	getters := map[string]func(*protocol.Node) string{
-		"name": (*protocol.Node).GetName, "machine": getMachine, "rack": (*protocol.Node).GetRack,
+		"name":    (*protocol.Node).GetName,
+		"machine": (*protocol.Node).GetMachineOrName,
+		"rack":    (*protocol.Node).GetRack,
 	}
 	for kind, getLabel := range getters {
 		label := getLabel(listed)
@@ -50,12 +49,12 @@ func (d *draft) findLiveNode(match func(*protocol.Node) bool) *protocol.Node {
 // setLabels has the shards check their stripes if the failure domains of a storage server with disks change.
 // Replicas need no such request: the balancer compares them with the labels at every step.
 func (d *draft) setLabels(node, listed *protocol.Node) {
-	hasChanged := node.Machine != getMachine(listed) || node.Rack != listed.Rack
+	hasChanged := node.Machine != listed.GetMachineOrName() || node.Rack != listed.Rack
 	if hasChanged && node.Role == protocol.Role_ROLE_STORAGE && d.holdsData(node.Id) {
 		node.RelabelEpoch = d.Epoch
 		node.IsRelabeling = true
 	}
-	node.Machine = getMachine(listed)
+	node.Machine = listed.GetMachineOrName()
 	node.Rack = listed.Rack
 }
 

@@ -143,9 +143,9 @@ func (p *Picker) pickCandidate(usedNodes []*protocol.Node, fragmentCount int, is
 
 // countNeighbors returns how many of usedNodes share node's rack, and whether one shares its machine.
 func countNeighbors(usedNodes []*protocol.Node, node *protocol.Node) (rackCount int, isMachineUsed bool) {
-	machine := getMachine(node)
+	machine := node.GetMachineOrName()
 	for _, used := range usedNodes {
-		if getMachine(used) == machine {
+		if used.GetMachineOrName() == machine {
 			return 0, true
 		}
 		if used.Rack == node.Rack {

@@ -2,8 +2,6 @@
 package placement
 
 import (
-	"cmp"
-
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -25,8 +23,10 @@ func ValidateStripe(view *clustermap.View, diskIDs []uint32) error {
 		diskID := diskIDs[fragmentIndex]
 		rackCount := 1
 		for index, other := range nodes[:fragmentIndex] {
-			if getMachine(other) == getMachine(node) {
-				return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "disks %d and %d of one stripe are both on machine %q", diskIDs[index], diskID, getMachine(node))
+			if other.GetMachineOrName() == node.GetMachineOrName() {
+				return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+					"disks %d and %d of one stripe are both on machine %q",
+					diskIDs[index], diskID, node.GetMachineOrName())
 			}
 			if other.Rack == node.Rack {
 				rackCount++
@@ -38,5 +38,3 @@ func ValidateStripe(view *clustermap.View, diskIDs []uint32) error {
 	}
 	return nil
 }
-
-func getMachine(node *protocol.Node) string { return cmp.Or(node.Machine, node.Name) }

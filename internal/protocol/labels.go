@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"strings"
 	"unicode"
 )
@@ -19,3 +20,6 @@ func FoldLabel(label string) string {
 	})
 	return strings.Join(words, "-")
 }
+
+// GetMachineOrName returns the node's machine, which defaults to its name.
+func (n *Node) GetMachineOrName() string { return cmp.Or(n.GetMachine(), n.GetName()) }
