@@ -50,3 +50,7 @@ The get p99 of single seconds ranged from 111 ms to 3.4 s, and was lower in the 
   utilization, and the short `repair_delay` makes it run more often.
 - The busiest metadata machine receives only 18% more packets than the median, so the hot shard's lookups no longer bind. All of them use
   about 2.7 of 4 cores, of which cpstore has 1.2. Applying entries was 29% of that in a profile of the quarter fleet.
+
+The run with failures on the quarter fleet gives the best lead. It stalled twice for about 2 s with no fault in progress. Every metadata server
+writes a burst to its disk about every 23 s, which fits the forced flush after `flushDelay`, and both stalls overlapped one on a server that
+appeared to lead a hot shard. Most bursts cause no stall.
