@@ -27,4 +27,4 @@ more. No profile was taken, so the cause is unknown.
 | `9c4cb00` | 551 | 3,347 | 159 | 39,178 | 27 | 1 to 20 | 135 |
 | `0e13d47` | 554 | 4,195 | 384 | 404 | 2,507 | 23 to 25 | 39 |
 
-With 500 writers, `resolved_write_count` was 12,548 to 15,161 in v0.2.0, about one for each losing put, and 0 in v0.1.0. This was not investigated.
+After a run, the generator resolves each put that took over 250 ms: 12,548 to 15,161 with 500 writers in v0.2.0. None contradicted its reply.
