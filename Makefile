@@ -45,8 +45,9 @@ compare: build .tools/peers
 soak:
 	go test -count 1 -timeout 45m -v ./test/soak -soak.duration 20m
 
+# Takes about 30 minutes. BENCH selects benchmarks, as in BENCH=NoisyClient.
 latency:
-	cd test/latency && go test -timeout 20m -latency.duration 5s
+	go test ./test/latency -bench '$(or $(BENCH),.)' -timeout 60m
 
 # Runs the fault harness on real processes and in simulated time. docs/testing.md lists its variables.
 faults:

@@ -3,6 +3,7 @@ package latency
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -24,50 +25,86 @@ import (
 	"github.com/curlew-genomics/cpstore/test/testcluster"
 )
 
-const warmup = time.Second
-
 var (
-	duration   = flag.Duration("latency.duration", 0, "length of each measurement, such as 5s; 0 skips the tests")
+	warmup     = flag.Duration("latency.warmup", 10*time.Second, "length of the load before each measurement")
+	duration   = flag.Duration("latency.duration", bench.SteadyStateDuration, "length of each measurement")
 	capacity   = flag.Float64("latency.capacity", 0, "operations per second that count as full load; 0 measures it")
 	usesS3     = flag.Bool("latency.s3", false, "send the load through the gateway")
 	benchFlags = flag.String("latency.flags", "", "further flags of cpstore bench")
 )
 
-func TestMain(m *testing.M) {
-	if flag.Parse(); *duration > 0 {
-		os.Exit(testcluster.Main(m))
-	}
-}
+func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
 
 type cluster struct {
 	*testcluster.Cluster
-	t *testing.T
+	b *testing.B
 	// expectsRefusals is set for an open loop above the capacity.
 	expectsRefusals bool
+	// generator is the process of the latest load.
+	generator *os.Process
 }
 
 // startCluster shortens the timers, so that reclamation runs during a measurement. configure may be nil.
-func startCluster(t *testing.T, configure func(*devcluster.Options)) *cluster {
-	return &cluster{t: t, Cluster: testcluster.Start(t, func(options *devcluster.Options) {
-		options.Settings.StageTimeout.Duration, options.Settings.ReadLease.Duration = 5*time.Second, 3*time.Second
+func startCluster(b *testing.B, configure func(*devcluster.Options)) *cluster {
+	return &cluster{b: b, Cluster: testcluster.Start(b, func(options *devcluster.Options) {
+		options.Settings.StageTimeout.Duration = 5 * time.Second
+		options.Settings.ReadLease.Duration = 3 * time.Second
 		if configure != nil {
 			configure(options)
 		}
 	})}
 }
 
-// getRateFlag returns the flag for an open loop at a fraction of the capacity.
-func getRateFlag(t *testing.T, loadFraction float64) string {
-	if *capacity == 0 {
-		require.True(t, t.Run("capacity", func(t *testing.T) { *capacity = startCluster(t, nil).measure(nil).OpsPerSecond }))
-	}
-	return fmt.Sprintf("--rate=%.0f", loadFraction**capacity)
+// measureCapacity returns the rate of a closed loop, and removes the cluster.
+func (c *cluster) measureCapacity(flags ...string) float64 {
+	result := c.runLoad(nil, flags...)
+	c.Stop()
+	require.NoError(c.b, os.RemoveAll(c.Directory))
+	return result.OpsPerSecond
 }
 
-// measure runs `peak`, unless flags name another workload, and prints one line. It calls
-// inject, which may be nil, when the warmup begins. No operation may fail.
+// measuredCapacity is shared by the benchmarks that use every core.
+var measuredCapacity float64
+
+// getRateFlag returns the flag for an open loop at a fraction of the capacity.
+func getRateFlag(b *testing.B, loadFraction float64) string {
+	measuredCapacity = cmp.Or(*capacity, measuredCapacity)
+	if measuredCapacity == 0 {
+		measuredCapacity = startCluster(b, nil).measureCapacity()
+	}
+	return fmt.Sprintf("--rate=%.0f", loadFraction*measuredCapacity)
+}
+
+// measure is runLoad, and reports the result as the benchmark's metrics.
 func (c *cluster) measure(inject func(), flags ...string) bench.Result {
-	arguments := []string{"bench", "--json", "--timeline", "--keep", "--workload=peak", "--warmup", warmup.String(), "--duration", duration.String()}
+	initialElectionCounts := c.getElectionCounts()
+	result := c.runLoad(inject, flags...)
+	electionCount := 0
+	for name, count := range c.getElectionCounts() {
+		electionCount += count - initialElectionCounts[name]
+	}
+	c.b.ReportMetric(0, "ns/op") // 0 omits the metric.
+	c.b.ReportMetric(result.OpsPerSecond, "ops/s")
+	c.b.ReportMetric(result.MachineCPUMicroseconds, "cpu-us/op")
+	c.b.ReportMetric(float64(electionCount), "elections")
+	for _, kind := range []string{"put", "get"} {
+		row, isPresent := result.Operations[kind]
+		if isPresent {
+			c.b.ReportMetric(row.P50Ms, kind+"-p50-ms")
+			c.b.ReportMetric(row.P99Ms, kind+"-p99-ms")
+			c.b.ReportMetric(row.MaxMs, kind+"-max-ms")
+		}
+	}
+	return result
+}
+
+// runLoad runs `peak`, unless flags name another workload. It calls inject, which may be nil, when the warmup begins.
+// No operation may fail.
+func (c *cluster) runLoad(inject func(), flags ...string) bench.Result {
+	arguments := []string{
+		"bench", "--json", "--timeline", "--keep", "--workload=peak",
+		"--warmup", warmup.String(), "--duration", duration.String(),
+	}
 	if *usesS3 {
 		arguments = append(arguments, "--s3-endpoints", strings.Join(c.S3Endpoints, ","))
 	}
@@ -75,36 +112,34 @@ func (c *cluster) measure(inject func(), flags ...string) bench.Result {
 	var stdout, messages bytes.Buffer
 	command.Stdout = &stdout
 	stderr, err := command.StderrPipe()
-	require.NoError(c.t, err)
-	initialElectionCounts := c.getElectionCounts()
-	require.NoError(c.t, command.Start())
+	require.NoError(c.b, err)
+	require.NoError(c.b, command.Start())
+	c.generator = command.Process
 	for phases := bufio.NewScanner(io.TeeReader(stderr, &messages)); phases.Scan(); {
-		if phases.Text() == "measuring" && inject != nil {
+		if (phases.Text() == "measuring") && (inject != nil) {
 			inject()
 		}
 	}
-	require.NoError(c.t, command.Wait(), "%s%s", &messages, &stdout)
-
-	lines := bytes.Split(bytes.TrimSpace(stdout.Bytes()), []byte("\n"))
-	var result bench.Result
-	require.NoError(c.t, json.Unmarshal(lines[len(lines)-1], &result))
-	electionCount := 0
-	for name, count := range c.getElectionCounts() {
-		electionCount += count - initialElectionCounts[name]
-	}
-	fmt.Printf("%s: %.0f ops/s, %.0f us/op", strings.TrimPrefix(c.t.Name(), "Test"), result.OpsPerSecond, result.MachineCPUMicroseconds)
-	for _, kind := range []string{"put", "get"} {
-		if row, isPresent := result.Operations[kind]; isPresent {
-			fmt.Printf(", %s p50/p99/max %.1f/%.1f/%.0f ms", kind, row.P50Ms, row.P99Ms, row.MaxMs)
-		}
-	}
-	fmt.Printf(", %d errors, %d elections\n", result.ErrorCount, electionCount)
+	require.NoError(c.b, command.Wait(), "%s%s", &messages, &stdout)
 	if testing.Verbose() {
-		fmt.Printf("%s\n", bytes.Join(lines[:len(lines)-1], []byte("\n")))
+		fmt.Print(&stdout)
 	}
-	assert.Empty(c.t, result.Errors)
+	result := parseResult(c.b, stdout.Bytes())
+	assert.Empty(c.b, result.Errors, "errors by kind: %v", result.ErrorsByKind)
 	if !c.expectsRefusals {
-		assert.Empty(c.t, result.Refusals)
+		assert.Empty(c.b, result.Refusals, "refusals by kind: %v", result.RefusalsByKind)
+	}
+	return result
+}
+
+// parseResult decodes a line for each second, followed by a line with the result.
+func parseResult(b *testing.B, output []byte) (result bench.Result) {
+	lines := bytes.Split(bytes.TrimSpace(output), []byte("\n"))
+	secondCount := len(lines) - 1
+	require.NoError(b, json.Unmarshal(lines[secondCount], &result))
+	result.Timeline = make([]bench.Second, secondCount)
+	for index := range secondCount {
+		require.NoError(b, json.Unmarshal(lines[index], &result.Timeline[index]))
 	}
 	return result
 }
@@ -121,11 +156,11 @@ func (c *cluster) getElectionCounts() map[string]int {
 		}
 		metrics, err := io.ReadAll(response.Body)
 		response.Body.Close()
-		require.NoError(c.t, err)
+		require.NoError(c.b, err)
 		match := electionMetric.FindSubmatch(metrics)
-		require.NotNil(c.t, match, "election metric of %s", node.Name)
+		require.NotNil(c.b, match, "election metric of %s", node.Name)
 		counts[node.Name], err = strconv.Atoi(string(match[1]))
-		require.NoError(c.t, err)
+		require.NoError(c.b, err)
 	}
 	return counts
 }
@@ -138,7 +173,7 @@ func (c *cluster) findControlLeader() *devcluster.Node {
 
 // repeatDuringLoad calls step until the measurement has ended.
 func repeatDuringLoad(step func()) {
-	for start := time.Now(); time.Since(start) < warmup+*duration; {
+	for start := time.Now(); time.Since(start) < *warmup+*duration; {
 		step()
 	}
 }

@@ -1,10 +1,9 @@
 // Package latency measures the slowest requests of a cluster of real processes under faults, overload and
-// background work. Each scenario prints one line, and with -v a timeline. It fails on an error or a
-// violation, never on a latency. The data is in TMPDIR.
+// background work. Each benchmark runs one load, whatever b.N, and with -v prints its timeline. It fails on an
+// error or a violation, never on a latency. The data is in TMPDIR.
 package latency
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -14,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/devcluster"
 )
 
@@ -26,27 +24,27 @@ const (
 	onlyGets    = "--mix=get=1"
 )
 
-func TestNormal(t *testing.T) {
-	t.Run("closed", func(t *testing.T) { startCluster(t, nil).measure(nil) })
-	t.Run("70", func(t *testing.T) { measureAtLoad(t, failoverLoad) })
-	t.Run("30", func(t *testing.T) { measureAtLoad(t, moderateLoad) })
+func BenchmarkNormal(b *testing.B) {
+	b.Run("closed", func(b *testing.B) { startCluster(b, nil).measure(nil) })
+	b.Run("70", func(b *testing.B) { measureAtLoad(b, failoverLoad) })
+	b.Run("30", func(b *testing.B) { measureAtLoad(b, moderateLoad) })
 }
 
-func measureAtLoad(t *testing.T, loadFraction float64, flags ...string) {
-	flags = append(flags, getRateFlag(t, loadFraction))
-	startCluster(t, nil).measure(nil, flags...)
+func measureAtLoad(b *testing.B, loadFraction float64, flags ...string) {
+	flags = append(flags, getRateFlag(b, loadFraction))
+	startCluster(b, nil).measure(nil, flags...)
 }
 
-// TestFailover stops a metadata leader and m storage servers at once.
-func TestFailover(t *testing.T) {
-	rateFlag := getRateFlag(t, failoverLoad)
+// BenchmarkFailover stops a metadata leader and m storage servers at once.
+func BenchmarkFailover(b *testing.B) {
+	rateFlag := getRateFlag(b, failoverLoad)
 	for name, signal := range map[string]syscall.Signal{"kill": syscall.SIGKILL, "pause": syscall.SIGSTOP} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, nil)
+		b.Run(name, func(b *testing.B) {
+			c := startCluster(b, nil)
 			targets := c.ListNodes("storage")[:parityCount]
 			targets = append(targets, c.findControlLeader())
 			c.measure(func() {
-				time.Sleep(warmup + *duration/4)
+				time.Sleep(*warmup + *duration/4)
 				for _, node := range targets {
 					node.Process.Signal(signal)
 				}
@@ -55,12 +53,12 @@ func TestFailover(t *testing.T) {
 	}
 }
 
-// TestSlowServer lets one server run for 10 ms of every 100, which is too often for failure detection.
-func TestSlowServer(t *testing.T) {
-	rateFlag := getRateFlag(t, moderateLoad)
+// BenchmarkSlowServer lets one server run for 10 ms of every 100, which is too often for failure detection.
+func BenchmarkSlowServer(b *testing.B) {
+	rateFlag := getRateFlag(b, moderateLoad)
 	for _, role := range []string{"storage", "metadata"} {
-		t.Run(role, func(t *testing.T) {
-			c := startCluster(t, nil)
+		b.Run(role, func(b *testing.B) {
+			c := startCluster(b, nil)
 			process := c.ListNodes(role)[0].Process
 			c.measure(func() {
 				repeatDuringLoad(func() {
@@ -74,46 +72,54 @@ func TestSlowServer(t *testing.T) {
 	}
 }
 
-// TestOverload offers twice the capacity, and prints each role's largest RSS.
-func TestOverload(t *testing.T) {
-	rateFlag := getRateFlag(t, 2)
-	c, peakBytes := startCluster(t, nil), map[string]int64{}
-	c.expectsRefusals = true
-	result := c.measure(func() {
-		repeatDuringLoad(func() {
-			time.Sleep(100 * time.Millisecond)
-			for _, role := range []string{"metadata", "storage", "gateway"} {
-				peakBytes[role] = max(peakBytes[role], c.MeasureMaxResidentBytes(role))
+// BenchmarkStall pauses processes for 2 s of every 10, below the capacity. No operation may be refused.
+func BenchmarkStall(b *testing.B) {
+	const stallDuration, stallInterval = 2 * time.Second, 10 * time.Second
+	rateFlag := getRateFlag(b, failoverLoad)
+	for _, role := range []string{"metadata", "storage", "generator"} {
+		b.Run(role, func(b *testing.B) {
+			c := startCluster(b, nil)
+			sendSignal := func(signal syscall.Signal) {
+				for _, node := range c.ListNodes(role) {
+					node.Process.Signal(signal)
+				}
+				if role == "generator" {
+					require.NoError(b, c.generator.Signal(signal))
+				}
 			}
+			c.measure(func() {
+				time.Sleep(*warmup)
+				for range max(*duration/stallInterval, 1) {
+					sendSignal(syscall.SIGSTOP)
+					time.Sleep(stallDuration)
+					sendSignal(syscall.SIGCONT)
+					time.Sleep(stallInterval - stallDuration)
+				}
+			}, rateFlag)
 		})
-	}, rateFlag)
-	require.NotEmpty(t, result.Refusals)
-	for _, refusal := range result.Refusals {
-		require.Contains(t, refusal, client.ErrOverloaded.Error())
 	}
-	fmt.Printf("  largest RSS: metadata %d, storage %d, gateway %d MiB\n", peakBytes["metadata"]>>20, peakBytes["storage"]>>20, peakBytes["gateway"]>>20)
 }
 
-// TestMixedSize compares the small operations of mixed-size with peak. A mixed-size operation has
+// BenchmarkMixedSize compares the small operations of mixed-size with peak. A mixed-size operation has
 // about four times the bytes, so a tenth of peak's capacity is a moderate load.
-func TestMixedSize(t *testing.T) {
+func BenchmarkMixedSize(b *testing.B) {
 	for _, workload := range []string{"peak", "mixed-size"} {
-		t.Run(workload, func(t *testing.T) { measureAtLoad(t, 0.1, "--workload", workload, "--keys=5000") })
+		b.Run(workload, func(b *testing.B) { measureAtLoad(b, 0.1, "--workload", workload, "--keys=5000") })
 	}
 }
 
-func TestKeyCount(t *testing.T) {
+func BenchmarkKeyCount(b *testing.B) {
 	for _, keyCount := range []string{"1", "200000"} {
-		t.Run(keyCount, func(t *testing.T) { measureAtLoad(t, failoverLoad, "--keys", keyCount) })
+		b.Run(keyCount, func(b *testing.B) { measureAtLoad(b, failoverLoad, "--keys", keyCount) })
 	}
 }
 
-// TestReads evicts the segments from the page cache, or kills m servers.
-func TestReads(t *testing.T) {
-	rateFlag := getRateFlag(t, failoverLoad)
-	t.Run("cached", func(t *testing.T) { startCluster(t, nil).measure(nil, onlyGets, rateFlag) })
-	t.Run("cold", func(t *testing.T) {
-		c := startCluster(t, nil)
+// BenchmarkReads evicts the segments from the page cache, or kills m servers.
+func BenchmarkReads(b *testing.B) {
+	rateFlag := getRateFlag(b, failoverLoad)
+	b.Run("cached", func(b *testing.B) { startCluster(b, nil).measure(nil, onlyGets, rateFlag) })
+	b.Run("cold", func(b *testing.B) {
+		c := startCluster(b, nil)
 		c.measure(func() {
 			repeatDuringLoad(func() {
 				c.evictSegments()
@@ -121,8 +127,8 @@ func TestReads(t *testing.T) {
 			})
 		}, onlyGets, rateFlag)
 	})
-	t.Run("degraded", func(t *testing.T) {
-		c := startCluster(t, nil)
+	b.Run("degraded", func(b *testing.B) {
+		c := startCluster(b, nil)
 		c.measure(func() {
 			for _, node := range c.ListNodes("storage")[:parityCount] {
 				node.Process.Kill()
@@ -133,46 +139,47 @@ func TestReads(t *testing.T) {
 
 func (c *cluster) evictSegments() {
 	paths, err := filepath.Glob(filepath.Join(c.Directory, "data", "storage-*", "disk", "segments", "*"))
-	require.NoError(c.t, err)
-	require.NotEmpty(c.t, paths)
+	require.NoError(c.b, err)
+	require.NotEmpty(c.b, paths)
 	for _, path := range paths {
 		// A segment may have been unlinked.
 		if file, err := os.Open(path); err == nil {
-			require.NoError(c.t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+			require.NoError(c.b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 			file.Close()
 		}
 	}
 }
 
-// TestBackground adds one kind of background work at a time to the same load.
-func TestBackground(t *testing.T) {
+// BenchmarkBackground adds one kind of background work at a time to the same load.
+func BenchmarkBackground(b *testing.B) {
 	// The longer warmup covers the detection of a dead server and the first expired leases.
 	const settlingDelay = 4 * time.Second
-	flags := []string{getRateFlag(t, moderateLoad), "--keys=40000", "--warmup", settlingDelay.String()}
-	t.Run("idle", func(t *testing.T) {
-		startCluster(t, func(options *devcluster.Options) { options.Settings = devcluster.NewOptions().Settings }).measure(nil, flags...)
+	flags := []string{getRateFlag(b, moderateLoad), "--keys=40000", "--warmup", settlingDelay.String()}
+	b.Run("idle", func(b *testing.B) {
+		startCluster(b, func(options *devcluster.Options) { options.Settings = devcluster.NewOptions().Settings }).measure(nil, flags...)
 	})
-	t.Run("collection", func(t *testing.T) { startCluster(t, nil).measure(nil, flags...) })
-	t.Run("repair", func(t *testing.T) {
-		c := startCluster(t, func(options *devcluster.Options) { options.Settings.RepairDelay.Duration = time.Second })
+	b.Run("collection", func(b *testing.B) { startCluster(b, nil).measure(nil, flags...) })
+	b.Run("repair", func(b *testing.B) {
+		c := startCluster(b, func(options *devcluster.Options) { options.Settings.RepairDelay.Duration = time.Second })
 		c.measure(func() {
 			c.ListNodes("storage")[0].Process.Kill()
 			time.Sleep(settlingDelay + *duration)
 			status := c.GetStatus()
-			fmt.Printf("  rebuilt %d fragments during the load, %d stripes remain\n", status.Repair.RepairedFragmentCount, status.DegradedStripeCount)
-			require.Positive(t, status.Repair.RepairedFragmentCount)
+			b.ReportMetric(float64(status.Repair.RepairedFragmentCount), "rebuilt-fragments")
+			b.ReportMetric(float64(status.DegradedStripeCount), "degraded-stripes")
+			require.Positive(b, status.Repair.RepairedFragmentCount)
 		}, flags...)
 	})
-	t.Run("scrub", func(t *testing.T) {
-		c := startCluster(t, nil)
+	b.Run("scrub", func(b *testing.B) {
+		c := startCluster(b, nil)
 		c.RunSuccessfully("bench", "--workload=peak", "--keep", "--warmup=0", "--duration=1ms")
 		// The index records the latest scrub, so a server that has lost it begins the next one.
 		for _, node := range c.ListNodes("storage") {
 			node.Process.Stop()
-			require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "disk", "index")))
-			require.NoError(t, c.StartNode(node))
+			require.NoError(b, os.RemoveAll(filepath.Join(node.DataDirectory, "disk", "index")))
+			require.NoError(b, c.StartNode(node))
 		}
-		require.NoError(t, c.WaitUntilReady(t.Context()))
+		require.NoError(b, c.WaitUntilReady(b.Context()))
 		c.evictSegments()
 		c.measure(nil, flags...)
 	})

@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"path/filepath"
 	"runtime"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,7 +15,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/async"
@@ -61,19 +58,20 @@ func listPrefixes(ctx context.Context, store *client.Client, _ string) error {
 	return err
 }
 
-// TestNoisyClient measures a light load beside another access key's heavy or stalled one. The servers, the noisy
+// BenchmarkNoisyClient measures a light load beside another access key's heavy or stalled one. The servers, the noisy
 // clients and the measured clients have separate cores.
-func TestNoisyClient(t *testing.T) {
-	coreIDs := listCoreIDs(t)
-	if len(coreIDs) < 6 {
-		t.Skip("requires 6 cores")
-	}
-	t.Setenv("GOMAXPROCS", "2")
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	defer setAffinity(t, coreIDs)
+func BenchmarkNoisyClient(b *testing.B) {
+	coreIDs := listCoreIDs(b)
+	// The servers have half of the cores, but at most 2 for each metadata server, so that the noise saturates them.
+	serverCoreCount := min(len(coreIDs)/2, 6)
+	serverCoreIDs := coreIDs[:serverCoreCount]
+	quietCoreIDs := coreIDs[serverCoreCount : serverCoreCount+1]
+	noisyCoreIDs := coreIDs[serverCoreCount+1:]
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(len(noisyCoreIDs)))
 	for _, n := range []noise{
 		{name: "none"},
 		{name: "listings", clientCount: 32, callersPerClient: 1, run: listPrefixes},
+		{name: "puts-64-callers", clientCount: 1, callersPerClient: 64, run: putObject},
 		{name: "puts-1-client", clientCount: 1, callersPerClient: 2048, run: putObject},
 		{name: "gets-1-client", clientCount: 1, callersPerClient: 2048, run: getObject},
 		{name: "puts-128-clients", clientCount: 128, callersPerClient: 16, run: putObject},
@@ -81,19 +79,16 @@ func TestNoisyClient(t *testing.T) {
 		{name: "stall", clientCount: 128, callersPerClient: 16, run: putObject, writeDelay: time.Hour},
 		{name: "unread", clientCount: 32, callersPerClient: 256, run: getObject, readDelay: time.Hour},
 	} {
-		t.Run(n.name, func(t *testing.T) {
-			isListing := n.name == "listings"
-			setAffinity(t, coreIDs[:3])
-			if isListing {
-				// These clients need little CPU, so each metadata server can have 2 cores.
-				setAffinity(t, coreIDs[:6])
-			}
-			c := startCluster(t, func(options *devcluster.Options) { options.Settings.ShardCount = 256 })
-			setAffinity(t, coreIDs[3:4])
-			config := c.prepareNoisyBucket(isListing)
+		b.Run(n.name, func(b *testing.B) {
+			setAffinity(b, serverCoreIDs)
+			b.Setenv("GOMAXPROCS", "2")
+			c := startCluster(b, func(options *devcluster.Options) { options.Settings.ShardCount = 256 })
+			setAffinity(b, noisyCoreIDs)
+			config := c.prepareNoisyBucket(n.name == "listings")
+			setAffinity(b, quietCoreIDs)
 			c.measure(func() {
-				setAffinity(t, coreIDs[4:6])
-				n.runDuringLoad(t, config)
+				setAffinity(b, noisyCoreIDs)
+				n.runDuringLoad(b, config)
 			}, "--rate=300", "--clients=1", "--keys=200")
 		})
 	}
@@ -102,10 +97,10 @@ func TestNoisyClient(t *testing.T) {
 // prepareNoisyBucket returns the configuration of a new key. With hasPrefixes, most shards have keys under
 // each of 1,000 prefixes.
 func (c *cluster) prepareNoisyBucket(hasPrefixes bool) client.Config {
-	ctx := c.t.Context()
+	ctx := c.b.Context()
 	store := c.NewClient()
-	require.NoError(c.t, store.CreateBucket(ctx, noisyBucket, client.BucketOptions{}))
-	require.NoError(c.t, putObject(ctx, store, "object"))
+	require.NoError(c.b, store.CreateBucket(ctx, noisyBucket, client.BucketOptions{}))
+	require.NoError(c.b, putObject(ctx, store, "object"))
 	var puts errgroup.Group
 	puts.SetLimit(512)
 	for index := 0; hasPrefixes && (index < 200_000); index++ {
@@ -115,16 +110,16 @@ func (c *cluster) prepareNoisyBucket(hasPrefixes bool) client.Config {
 			return err
 		})
 	}
-	require.NoError(c.t, puts.Wait())
-	path := filepath.Join(c.t.TempDir(), "noisy.toml")
+	require.NoError(c.b, puts.Wait())
+	path := filepath.Join(c.b.TempDir(), "noisy.toml")
 	c.RunSuccessfully("key", "create", "noisy", "--read", noisyBucket, "--write", noisyBucket, "--output", path)
 	config, err := client.LoadConfig(path)
-	require.NoError(c.t, err)
+	require.NoError(c.b, err)
 	return config
 }
 
-func (n noise) runDuringLoad(t *testing.T, config client.Config) {
-	ctx, cancel := context.WithTimeout(t.Context(), warmup+*duration)
+func (n noise) runDuringLoad(b *testing.B, config client.Config) {
+	ctx, cancel := context.WithTimeout(b.Context(), *warmup+*duration)
 	defer cancel()
 	if n.readDelay+n.writeDelay > 0 {
 		config.Dial = func(dialCtx context.Context, address string) (net.Conn, error) {
@@ -133,11 +128,12 @@ func (n noise) runDuringLoad(t *testing.T, config client.Config) {
 		}
 	}
 	var successCount atomic.Int64
+	time.AfterFunc(*warmup, func() { successCount.Store(0) })
 	var callers sync.WaitGroup
 	for range n.clientCount {
 		store, err := client.New(config)
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = store.Close() })
+		require.NoError(b, err)
+		b.Cleanup(func() { _ = store.Close() })
 		for index := range n.callersPerClient {
 			key := fmt.Sprintf("%p/%d", store, index)
 			callers.Go(func() {
@@ -151,7 +147,7 @@ func (n noise) runDuringLoad(t *testing.T, config client.Config) {
 		}
 	}
 	callers.Wait()
-	fmt.Printf("  noise: %.0f ops/s\n", float64(successCount.Load())/(warmup+*duration).Seconds())
+	b.ReportMetric(float64(successCount.Load())/duration.Seconds(), "noise-ops/s")
 }
 
 // slowConn applies the delays of a noise until ctx ends.
@@ -188,30 +184,4 @@ func (c *slowConn) delayTransfer(data []byte, transferredBytes int, delay time.D
 	}
 	_ = async.Sleep(c.ctx, delay)
 	return data[:1]
-}
-
-func listCoreIDs(t *testing.T) (coreIDs []int) {
-	var cores unix.CPUSet
-	require.NoError(t, unix.SchedGetaffinity(0, &cores))
-	for coreID := 0; len(coreIDs) < cores.Count(); coreID++ {
-		if cores.IsSet(coreID) {
-			coreIDs = append(coreIDs, coreID)
-		}
-	}
-	return coreIDs
-}
-
-// setAffinity restricts every thread of this process, and so the processes that it starts afterwards.
-func setAffinity(t *testing.T, coreIDs []int) {
-	var cores unix.CPUSet
-	for _, coreID := range coreIDs {
-		cores.Set(coreID)
-	}
-	threads, err := os.ReadDir("/proc/self/task")
-	require.NoError(t, err)
-	for _, thread := range threads {
-		threadID, err := strconv.Atoi(thread.Name())
-		require.NoError(t, err)
-		_ = unix.SchedSetaffinity(threadID, &cores) // The thread may have ended.
-	}
 }
