@@ -53,6 +53,9 @@ rebalance, when a disk is 15% from the mean utilization. Each shard then levels 
 moves a fragment only if that brings both disks closer to their shares. Keys are hashed, so level shards make a level
 cluster.
 
+The 15% alone kept the rebalancer running in a cluster of 240 nearly empty disks: it logged 1,187 shard visits with moves in 7 minutes,
+each with two scans. A start now also needs 5% of a disk's capacity, or a disk that has under a quarter of its share, as an added one does.
+
 ## Rates
 
 Per metadata server, chosen and not tuned: 5,000 fragments a second for the continuous audit, 50,000 after an election

@@ -15,8 +15,12 @@ import (
 // sample of the cluster, and a move that cannot overshoot never has to be undone.
 
 const (
-	// rebalanceThreshold is the relative deviation from the mean utilization that starts a rebalance.
+	// rebalanceThreshold is the relative deviation from the mean utilization below which a rebalance ends.
 	rebalanceThreshold = 0.15
+	// A rebalance starts only if that deviation is also minImbalanceRatio of the disk's capacity, since random placement
+	// alone exceeds rebalanceThreshold on nearly empty disks, or if it is below addedDiskDeviation.
+	minImbalanceRatio  = 0.05
+	addedDiskDeviation = -0.75
 	// rebalanceRateShare is the share of repair_bytes_per_second that a disk may receive.
 	rebalanceRateShare = 0.1
 	// minMoveCostBytes charges small fragments for their messages and their log entry.
@@ -25,11 +29,30 @@ const (
 
 func (s *Service) runRebalancer() {
 	limiter := rate.NewLimiter(0, protocol.MaxFragmentBytes)
-	s.runCycles(purposeRebalance, func(l *leader) error { return l.rebalanceUntilDegraded(limiter) })
+	isRebalancing := false
+	s.runCycles(purposeRebalance, func(l *leader) error {
+		isRebalancing = l.topology.Load().needsRebalance(isRebalancing)
+		if !isRebalancing {
+			return nil
+		}
+		return l.rebalanceUntilDegraded(limiter)
+	})
+}
+
+// needsRebalance reports whether a rebalance should start or, if isRebalancing, continue.
+func (t *topology) needsRebalance(isRebalancing bool) bool {
+	deviations, meanUtilization := t.computeDeviations()
+	for _, deviation := range deviations {
+		isSignificant := (math.Abs(deviation)*meanUtilization > minImbalanceRatio) || (deviation < addedDiskDeviation)
+		if (math.Abs(deviation) > rebalanceThreshold) && (isRebalancing || isSignificant) {
+			return true
+		}
+	}
+	return false
 }
 
 // computeDeviations returns each healthy disk's utilization relative to the mean, minus 1.
-func (t *topology) computeDeviations() (deviations map[uint32]float64, isImbalanced bool) {
+func (t *topology) computeDeviations() (deviations map[uint32]float64, meanUtilization float64) {
 	var disks []*protocol.Disk
 	var storedBytes, capacityBytes float64
 	for _, disk := range t.view.Disks() {
@@ -40,14 +63,14 @@ func (t *topology) computeDeviations() (deviations map[uint32]float64, isImbalan
 		}
 	}
 	if storedBytes == 0 {
-		return nil, false
+		return nil, 0
 	}
+	meanUtilization = storedBytes / capacityBytes
 	deviations = map[uint32]float64{}
 	for _, disk := range disks {
-		deviations[disk.Id] = float64(disk.StoredBytes)/float64(disk.CapacityBytes)/(storedBytes/capacityBytes) - 1
-		isImbalanced = isImbalanced || math.Abs(deviations[disk.Id]) > rebalanceThreshold
+		deviations[disk.Id] = float64(disk.StoredBytes)/float64(disk.CapacityBytes)/meanUtilization - 1
 	}
-	return deviations, isImbalanced
+	return deviations, meanUtilization
 }
 
 // computeExcessBytes returns by how much the shard's bytes on each disk exceed the
@@ -99,10 +122,7 @@ func (l *leader) rebalanceUntilDegraded(limiter *rate.Limiter) error {
 
 func (l *leader) rebalanceShard(ctx context.Context, limiter *rate.Limiter) error {
 	topology := l.topology.Load()
-	deviations, isImbalanced := topology.computeDeviations()
-	if !isImbalanced {
-		return nil
-	}
+	deviations, _ := topology.computeDeviations()
 	excessBytes, err := l.computeExcessBytes(topology, deviations)
 	if err != nil {
 		return err
