@@ -58,7 +58,7 @@ func newCommand() *cobra.Command {
 				return err
 			}
 			if os.Getenv(namespaceVariable) != "" {
-				if err := configureNamespace(); err != nil {
+				if err := configureNamespace(command.Context()); err != nil {
 					return err
 				}
 			} else if o.usesNamespace {
@@ -99,7 +99,7 @@ func newCommand() *cobra.Command {
 	flags.DurationVar(&o.sweepDuration, "sweep-duration", bench.SteadyStateDuration, "length of each sweep point")
 	flags.IntVar(&o.sweepKeyCount, "sweep-keys", 2000, "keys of each point of the sweep")
 	flags.Float64SliceVar(&o.sweepFractions, "sweep-fractions", []float64{0.2, 0.5, 0.75, 0.9, 1}, "offered rates, as fractions of the store's closed-loop rate")
-	flags.BoolVar(&o.usesNamespace, "namespace", true, "run in a new network namespace, with Reno for every store")
+	flags.BoolVar(&o.usesNamespace, "namespace", true, "run in a new network namespace, with Cubic for every store")
 	flags.IntVar(&o.basePort, "base-port", 7600, "first of 400 loopback ports")
 	flags.IntVar(&o.gatewayCount, "gateways", 4, "S3 gateway processes of cpstore")
 	flags.IntVar(&o.seaweedGatewayCount, "seaweedfs-gateways", 4, "S3 gateway processes of SeaweedFS")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -31,20 +32,22 @@ func repeatInNamespace(ctx context.Context) error {
 	return command.Wait()
 }
 
-// configureNamespace brings loopback up, and gives the peers the congestion control that cpstore selects on it.
-func configureNamespace() error {
-	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0)
+// configureNamespace brings loopback up, and gives every connection Cubic without slow start after idle.
+//
+// cpstore selects Cubic for its own sockets, but an unprivileged algorithm such as Reno is the only default that a
+// namespace can have. So the route selects Cubic, and its lock keeps every store from changing that.
+func configureNamespace(ctx context.Context) error {
+	for name, value := range map[string]string{"tcp_congestion_control": "reno", "tcp_slow_start_after_idle": "0"} {
+		if err := os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0); err != nil {
+			return err
+		}
+	}
+	command := exec.CommandContext(ctx, "ip", "-batch", "-")
+	command.Stdin = strings.NewReader("link set lo up\n" +
+		"route replace local 127.0.0.1 dev lo table local congctl lock cubic\n")
+	output, err := command.CombinedOutput()
 	if err != nil {
-		return err
+		return fmt.Errorf("configure loopback with ip(8): %w: %s", err, output)
 	}
-	defer unix.Close(socket)
-	request, err := unix.NewIfreq("lo")
-	if err != nil {
-		return err
-	}
-	request.SetUint16(unix.IFF_UP)
-	if err := unix.IoctlIfreq(socket, unix.SIOCSIFFLAGS, request); err != nil {
-		return fmt.Errorf("bring up loopback: %w", err)
-	}
-	return os.WriteFile("/proc/sys/net/ipv4/tcp_congestion_control", []byte("reno"), 0)
+	return nil
 }
