@@ -45,3 +45,16 @@ delay and followers whose logs differ. The figures are from five runs; real disk
 With asynchronous storage writes, Raft sends `MsgVote` before the candidate's term is durable, and two other votes elect
 it. After a crash it could win the same term again and write different entries under one term and index. The request is
 held until the fsync, which costs one fsync per election.
+
+## Refusals wait for the new leader
+
+During a transfer the leader redirected proposals to its successor, which was not elected yet and redirected them back. The client then
+waited 50 ms, or for the announcement, which a server sends at most every 100 ms. A replica now holds its refusals while a transfer or an
+election is in progress, and answers them with the new leader. Only refusals are delayed, so no safety argument changes.
+
+In simulation, with 16 clients and 2 ms round trips, the slowest operation of a graceful shutdown fell from 47–69 ms to 10–17 ms
+(25 runs each of `TestLeaderTransferCostsClientsOnlyRoundTrips`).
+
+That was also the first, wrong guess for a put of 125 to 175 ms in 7% of the runs of `TestLeaderOfHotShardGivesAwayItsOtherGroups`. A trace
+showed no transfer there. The shard's leader lacked the new bucket, because it watched the map at a follower of the control group, which learned
+the commit index only two ticks later. The control group now sends the appends that only announce a commit index.

@@ -67,10 +67,14 @@ func (l *eventLoop) updateRole(g *group) {
 	} else if view := g.view.Load(); term != view.term {
 		// An election is under way, which a campaign would interrupt.
 		g.election.elapsedTicks, g.election.delayTicks = 0, max(g.election.delayTicks, campaignRetryTicks)
+		l.holdRedirects(g, campaignRetryTicks)
 	}
 	hasLeaderChanged := g.leaderID != status.Lead
 	g.leaderID = status.Lead
 	l.publishView(g)
+	if hasLeaderChanged && (status.Lead != raft.None) {
+		l.releaseRedirects(g)
+	}
 	if hasLeaderChanged && !isLeader {
 		l.host.reads.abandonGroup(g)
 	}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/multiraft/codec"
 	"github.com/curlew-genomics/cpstore/internal/multiraft/raftlog"
-	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // group is the local replica of one Raft group.
@@ -35,6 +34,7 @@ type group struct {
 	announcedTerm atomic.Uint64
 	applying      sync.WaitGroup // counts unfinished applyTasks
 	reads         groupReads     // guarded by readTracker.mutex
+	redirects     heldRedirects
 	comparison    groupComparison
 
 	// The event loop owns the remaining fields.
@@ -126,20 +126,13 @@ func (g *group) getStatus() GroupStatus {
 	}
 }
 
-func newNotLeaderError(groupID uint32, leaderID uint64) error {
-	return protocol.NewNotLeaderError(groupID, getNodeID(leaderID))
-}
-
-// getElectedGroup returns a group in which this host is the elected leader, or NOT_LEADER.
-func (h *Host) getElectedGroup(groupID uint32) (*group, error) {
+// getElectedGroup returns the group if this host is its elected leader, and otherwise nil.
+func (h *Host) getElectedGroup(groupID uint32) *group {
 	g := h.getGroup(groupID)
-	if g == nil {
-		return nil, newNotLeaderError(groupID, raft.None)
+	if (g == nil) || !g.view.Load().isElected {
+		return nil
 	}
-	if view := g.view.Load(); !view.isElected {
-		return nil, newNotLeaderError(groupID, view.leaderID)
-	}
-	return g, nil
+	return g
 }
 
 // publishView makes the loop's state of g visible to other goroutines.
@@ -275,6 +268,7 @@ func (l *eventLoop) startNode(g *group, state appliedState) (err error) {
 func (l *eventLoop) stopNode(g *group) {
 	g.node, g.leadership, g.leaderID = nil, nil, raft.None
 	l.publishView(g)
+	l.releaseRedirects(g)
 	l.rejectQueuedProposals(g, newNotLeaderError(g.GroupID, raft.None))
 	l.abandonProposals(g, len(g.proposals), "the replica stopped")
 }

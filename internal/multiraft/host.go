@@ -39,6 +39,7 @@ type Host struct {
 	groups          atomic.Pointer[map[uint32]*group] // copy-on-write, replaced by the event loop
 
 	pendingProposalCount, pendingProposalBytes atomic.Int64
+	heldRedirectCount                          atomic.Int64
 
 	loop      *eventLoop
 	inbox     inbox

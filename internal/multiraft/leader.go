@@ -158,6 +158,7 @@ func (l *eventLoop) transferLeadership(g *group, isEligible func(replicaID uint6
 		return
 	}
 	leader.isTransferring, leader.transferTick = true, l.tickCount
+	l.holdRedirects(g, transferTimeoutTicks)
 	g.node.TransferLeader(successors[(uint64(g.GroupID)+uint64(l.tickCount))%uint64(len(successors))])
 	l.markDirty(g)
 }
@@ -174,19 +175,20 @@ func (h *Host) TransferLeadership(groupID uint32, nodeID uint32) {
 // when none is left or ctx ends. The host refuses leadership for five more seconds.
 func (h *Host) HandOverAll(ctx context.Context) {
 	for {
-		isLeading := false
+		isHandingOver := false
 		err := h.runInLoop(func() error {
 			l := h.loop
 			l.handOverEndTick = l.tickCount + handOverGraceTicks
 			for _, g := range *h.groups.Load() {
 				if g.leadership != nil && len(l.listSuccessors(g, g.configuration.isVoter)) > 0 {
-					isLeading = true
+					isHandingOver = true
 					l.transferLeadership(g, g.configuration.isVoter)
 				}
+				isHandingOver = isHandingOver || g.redirects.isHolding
 			}
 			return nil
 		})
-		if err != nil || !isLeading {
+		if err != nil || !isHandingOver {
 			return
 		}
 		if async.Sleep(ctx, tickInterval/5) != nil {

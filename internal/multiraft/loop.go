@@ -362,6 +362,9 @@ func (l *eventLoop) tick() {
 		} else {
 			l.tickFollower(g)
 		}
+		if l.tickCount > g.redirects.endTick {
+			l.releaseRedirects(g)
+		}
 		l.evictEntries(g)
 	}
 	l.host.reads.tick(l.tickCount)

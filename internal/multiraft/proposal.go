@@ -30,18 +30,25 @@ func (h *Host) Propose(groupID uint32, data []byte, done func(result any, err er
 		done(nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "proposal has %d bytes, expected 1 to %d", len(data), MaxProposalBytes))
 		return
 	}
-	g, err := h.getElectedGroup(groupID)
-	if err != nil {
-		done(nil, err)
+	p := proposal{group: h.getElectedGroup(groupID), data: data, done: done, tick: h.tickCount.Load()}
+	count, totalBytes := h.pendingProposalCount.Add(1), h.pendingProposalBytes.Add(int64(len(data)))
+	if (count > maxPendingProposalCount) || (totalBytes > maxPendingProposalBytes) {
+		h.completeProposal(p, nil, errTooManyProposals)
 		return
 	}
-	p := proposal{group: g, data: data, done: done, tick: h.tickCount.Load()}
-	count, totalBytes := h.pendingProposalCount.Add(1), h.pendingProposalBytes.Add(int64(len(data)))
-	if count > maxPendingProposalCount || totalBytes > maxPendingProposalBytes {
-		h.completeProposal(p, nil, errTooManyProposals)
-	} else if !h.inbox.addProposal(p) {
+	if p.group == nil {
+		h.redirectProposal(groupID, p)
+		return
+	}
+	isQueued := h.inbox.addProposal(p)
+	if !isQueued {
 		h.completeProposal(p, nil, errStopped)
 	}
+}
+
+// redirectProposal refuses p. It counts as pending until then, which bounds the data that held refusals retain.
+func (h *Host) redirectProposal(groupID uint32, p proposal) {
+	h.redirectRequest(groupID, func(err error) { h.completeProposal(p, nil, err) })
 }
 
 // ProposeAndWait is the blocking form of Propose. If ctx ends first it returns
@@ -88,11 +95,15 @@ func (l *eventLoop) proposeQueued(g *group) bool {
 	if g.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &g.ReplicaID, Entries: entries}) == nil {
 		return true
 	}
-	status := g.node.BasicStatus()
-	if status.LeadTransferee != 0 {
-		status.Lead = status.LeadTransferee
+	if !g.redirects.isHolding {
+		// The published view lacks a step-down in this iteration.
+		l.rejectQueuedProposals(g, newNotLeaderError(g.GroupID, g.node.BasicStatus().Lead))
+		return false
 	}
-	l.rejectQueuedProposals(g, newNotLeaderError(g.GroupID, status.Lead))
+	for _, p := range g.queuedProposals {
+		l.host.redirectProposal(g.GroupID, p)
+	}
+	g.queuedProposals = nil
 	return false
 }
 

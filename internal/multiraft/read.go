@@ -78,11 +78,12 @@ func (r *readTracker) initialize(h *Host) {
 // Only the leader confirms reads. It never blocks. done is called once, possibly
 // before ConfirmRead returns; it may read the database but must not block.
 func (h *Host) ConfirmRead(groupID uint32, done func(err error)) {
-	g, err := h.getElectedGroup(groupID)
-	if err != nil {
-		done(err)
+	g := h.getElectedGroup(groupID)
+	if g == nil {
+		h.redirectRequest(groupID, done)
 		return
 	}
+	var err error
 	r := &h.reads
 	r.mutex.Lock()
 	switch {
@@ -120,6 +121,16 @@ func (h *Host) WaitForRead(ctx context.Context, groupID uint32) error {
 func (r *readTracker) completeLocked(batch *readBatch, err error) {
 	for _, callback := range batch.callbacks {
 		r.completions = append(r.completions, completion{callback, err})
+	}
+	batch.callbacks = nil
+}
+
+// redirectLocked schedules the refusal of batch for unlockAndDeliver.
+func (r *readTracker) redirectLocked(batch *readBatch) {
+	groupID := batch.group.GroupID
+	for _, callback := range batch.callbacks {
+		redirect := func(error) { r.host.redirectRequest(groupID, callback) }
+		r.completions = append(r.completions, completion{callback: redirect})
 	}
 	batch.callbacks = nil
 }

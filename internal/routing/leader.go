@@ -150,6 +150,12 @@ func (r *Router) getUsableLeader(cache *leaderCache) string {
 	return ""
 }
 
+// isNodeAt reports whether the cached map has the node at address.
+func (r *Router) isNodeAt(nodeID uint32, address string) bool {
+	view := r.View()
+	return (view != nil) && (view.Node(nodeID).GetAddress() == address)
+}
+
 // recordRedirect notes that the server at address does not lead. Its hint is followed unless a usable
 // leader is known or the hint names an unresponsive server, as followers do until the next election.
 func (r *Router) recordRedirect(cache *leaderCache, address string, leaderNodeID uint32) {
