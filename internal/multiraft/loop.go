@@ -247,9 +247,10 @@ func (l *eventLoop) routeMessage(g *group, message *raftpb.Message) {
 	case raftpb.MsgSnap:
 		l.startSnapshot(g, message)
 	case raftpb.MsgApp:
-		// An append that only announces a commit index is dropped: the next append or
-		// heartbeat carries the index. One that follows a heartbeat response detects loss.
-		if len(message.Entries) > 0 || g.leadership != nil && g.leadership.sendsEmptyAppends {
+		// Where followers may lag, an append that only announces a commit index is dropped: the next
+		// append or heartbeat carries the index. One that follows a heartbeat response detects loss.
+		detectsLoss := (g.leadership != nil) && g.leadership.sendsEmptyAppends
+		if (len(message.Entries) > 0) || detectsLoss || !g.allowsFollowerLag {
 			l.sendMessage(g, message)
 		}
 	default:
