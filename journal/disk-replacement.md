@@ -19,6 +19,25 @@ That test failed intermittently. Repair and rebalancing filled the three empty d
 remount then hid. They now put at most m fragments of a stripe on disks whose predecessor is still in the map. For repair this is only a preference:
 a hard limit would stop a small cluster in which three disks really were replaced in turn. Puts have no such limit.
 
+## Refusing a missing mount
+
+Puts could still place three fragments of a stripe below three missing mounts, and the remount hid acknowledged objects. Metadata servers that
+were rebooted in turn without their mounts rejoined empty and passed each check; the remount then left only superseded stores.
+The options were reasoned, not measured.
+
+| Option | Verdict |
+|---|---|
+| Limit puts as repair is limited | The limit ends when the predecessor leaves the map, and v0.1.0 clients ignore it. |
+| The node records its mounts | Its `data_directory` may be on the missing mount. |
+| Record the device number or the file system's UUID | The first changes at a reboot, and the second with every replaced disk. |
+| The node reads the map before it formats | Its start would wait for the control group, and a store that an earlier mistake left below the mount point would pass. |
+| **The map records the mount point, and the control leader refuses a store on an ancestor of it** | An emptied or replaced disk keeps its mount point. The node leaves an empty, unregistered store below the mount point. |
+
+Device numbers alone miss a bind mount within one file system. `STATX_ATTR_MOUNT_ROOT` alone counts a directory that is bound onto itself, so a node
+would be refused outside its systemd sandbox. The mount table distinguishes the two.
+
+Not detected: a mount that is already missing at the first start of this release, and another empty file system at the same mount point.
+
 ## Labels
 
 A label could not change once a node held data, so a mistyped rack was permanent. Accepting the change is not enough, since stripes

@@ -76,6 +76,9 @@ func (s *Status) listProblems() (problems []string) {
 	for _, divergence := range s.Divergences {
 		problems = append(problems, divergence.String())
 	}
+	for _, mount := range s.MissingMounts {
+		problems = append(problems, mount.String())
+	}
 	addCount("offline disks", uint64(s.Capacity.OfflineDiskCount))
 	addCount("draining disks", uint64(s.Repair.DrainingDiskCount))
 	addCount("under-replicated shards", uint64(s.UnderReplicatedShardCount))

@@ -39,6 +39,8 @@ type Status struct {
 	ReadOnlyShardCount uint32 `json:"read_only_shard_count"`
 	// Divergences has an element for each metadata replica whose state differs from another's.
 	Divergences []Divergence `json:"divergences,omitempty"`
+	// MissingMounts has an element for each file system without which a node was started.
+	MissingMounts []clustermap.MissingMount `json:"missing_mounts,omitempty"`
 
 	Capacity    Capacity    `json:"capacity"`
 	Repair      Repair      `json:"repair"`
@@ -165,6 +167,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 			}
 		}
 	}
+	status.MissingMounts = view.ListMissingMounts()
 	disks := status.addDisks(view, drainedShardCounts)
 	for _, reported := range details.Nodes {
 		node := view.Node(reported.NodeId)

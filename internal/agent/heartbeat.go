@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -33,6 +34,10 @@ func (a *Agent) Register(ctx context.Context, node *protocol.Node, disks []*prot
 	for {
 		response := new(protocol.RegisterNodeResponse)
 		err := router.CallGroup(ctx, protocol.ControlGroupID, rpc.Request{Method: protocol.Method_REGISTER_NODE, Message: request, Response: response})
+		if err == nil && response.MissingMountPoint != "" {
+			mount := clustermap.MissingMount{NodeName: node.Name, MountPoint: response.MissingMountPoint}
+			return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "%s", mount)
+		}
 		if err == nil && response.NodeId == 0 {
 			request.PreviousStartId = response.StartId
 			continue

@@ -91,7 +91,7 @@ func (a *application) newRootCommand() *cobra.Command {
 	addGroup("Runs", a.newPublishCommand(), a.newDownloadCommand())
 	addGroup("Administration", a.newStatusCommand(), a.newFsckCommand(), a.newLocateCommand(), a.newKeyCommand(), a.newDrainCommand(), a.newSettingsCommand(), a.newBenchCommand())
 	addGroup("Servers", append(a.newNodeCommands(), a.newDevCommand(), a.newInitCommand(), a.newStartCommand(),
-		a.newRecoverCommand(), a.newConfirmRecoveryCommand())...)
+		a.newRecoverCommand(), a.newConfirmRecoveryCommand(), a.newForgetMountCommand())...)
 	root.AddCommand(a.newVersionCommand())
 	return root
 }

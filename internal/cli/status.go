@@ -78,6 +78,9 @@ func formatStatus(status *admin.Status) string {
 	if refusal := status.DescribePutRefusal(); refusal != "" {
 		fmt.Fprintf(&text, "              %s\n", refusal)
 	}
+	for _, mount := range status.MissingMounts {
+		fmt.Fprintf(&text, "mounts:       %s\n", mount)
+	}
 	fmt.Fprintf(&text, "shards:       %d, %d under-replicated, %d without a leader\n", status.ShardCount, status.UnderReplicatedShardCount, status.LeaderlessShardCount)
 	for _, divergence := range status.Divergences {
 		fmt.Fprintf(&text, "              %s\n", divergence)

@@ -32,6 +32,7 @@ func (s *Service) registerHandlers() {
 		return d.drainDisk(request.DiskId)
 	})
 	handleChange(s, protocol.Method_CONFIRM_RECOVERY, rpc.AccessAdmin, (*draft).confirmRecovery)
+	handleChange(s, protocol.Method_FORGET_MOUNT, rpc.AccessAdmin, (*draft).forgetMount)
 	handleChange(s, protocol.Method_UPDATE_SETTINGS, rpc.AccessAdmin, func(d *draft, request *protocol.UpdateSettingsRequest) error {
 		return d.updateSettings(request.Settings)
 	})

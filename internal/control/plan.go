@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -51,6 +52,7 @@ func (d *draft) plan(observed *observation) {
 		updateNodeLiveness(node, observed.nodes[node.Id], lostTimeout)
 		if heartbeat := observed.nodes[node.Id].heartbeat; heartbeat != nil {
 			node.Revision = heartbeat.Revision
+			node.MountPoint = cmp.Or(node.MountPoint, heartbeat.MountPoint)
 		}
 		if node.Role == protocol.Role_ROLE_METADATA && node.State == stateActive && observed.nodes[node.Id].heartbeat != nil {
 			candidates = append(candidates, node)

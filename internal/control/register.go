@@ -11,6 +11,7 @@ const lostMetadataAdvice = "the metadata servers have lost their state; restore 
 
 func validateRegistration(request *protocol.RegisterNodeRequest) error {
 	node := request.GetNode()
+	hasLongMountPoint := func(disk *protocol.Disk) bool { return len(disk.GetMountPoint()) > maxPathBytes }
 	switch {
 	case node.GetName() == "" || node.Address == "" || request.StartId == 0:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "a registration requires name, address and start_id")
@@ -22,6 +23,9 @@ func validateRegistration(request *protocol.RegisterNodeRequest) error {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "metadata server %q has no store_id", node.Name)
 	case node.Role != protocol.Role_ROLE_STORAGE && len(request.Disks) > 0:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "node %q lists disks but is not a storage server", node.Name)
+	case len(node.MountPoint) > maxPathBytes || slices.ContainsFunc(request.Disks, hasLongMountPoint):
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"a mount point of node %q exceeds %d bytes", node.Name, maxPathBytes)
 	case len(request.Disks) > MaxDisksPerNode:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "node %q lists %d disks, the limit is %d", node.Name, len(request.Disks), MaxDisksPerNode)
 	}
@@ -47,6 +51,7 @@ func (d *draft) registerNode(request *protocol.RegisterNodeRequest) (*protocol.R
 	if node == nil && request.PreviousStartId != 0 && !d.mayLackRegistrations() {
 		return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "node %q has registered before, but the cluster map does not list it: %s", request.Node.Name, lostMetadataAdvice)
 	}
+	request = d.excludeUnmountedStores(node, request)
 	if node.GetStartId() != request.StartId {
 		if node.GetStartId() != request.PreviousStartId {
 			return &protocol.RegisterNodeResponse{StartId: node.GetStartId()}, nil
@@ -54,8 +59,13 @@ func (d *draft) registerNode(request *protocol.RegisterNodeRequest) (*protocol.R
 		if err := d.checkRegistration(node, request); err != nil {
 			return nil, err
 		}
+		if isMetadataMountMissing(node, request.Node) {
+			node.IsUnmounted = true
+			return &protocol.RegisterNodeResponse{MissingMountPoint: node.MountPoint}, nil
+		}
 		node = d.updateNode(node, request)
 		d.updateDisks(node, request.Disks)
+		d.recordMountPoints(node, request)
 	}
 	response := &protocol.RegisterNodeResponse{NodeId: node.Id, StartId: node.StartId}
 	disks := d.listDisks(node.Id)

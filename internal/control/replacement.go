@@ -8,7 +8,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// An empty directory at a disk's path is a new disk or a missing mount, and nobody can tell which. So the earlier
+// An empty directory at a disk's path may be a mistake even if a file system is mounted there. So the earlier
 // disk is only marked lost, which starts its repair and is reversible. It is drained once nothing depends on it.
 
 // drainReplacedDisks drains the replaced disks that have been absent for lostTimeout, unless a stripe is degraded.

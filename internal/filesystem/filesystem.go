@@ -24,6 +24,8 @@ type FS interface {
 	OpenDataFile(name string) (DataFile, error)
 	// CanFreePages reports whether a hole of one page frees that page, in the file system of a directory.
 	CanFreePages(directory string) (bool, error)
+	// FindMountPoint returns where the file system of an absolute path is mounted. The path need not exist.
+	FindMountPoint(path string) (string, error)
 }
 
 // DataFile is a sparse file with positional I/O. Its methods may be called

@@ -49,6 +49,7 @@ type Memory struct {
 	capacityBytes  int64
 	allocatedBytes int64
 	blockBytes     int64
+	mountPoint     string
 }
 
 var _ FS = (*Memory)(nil)
@@ -79,6 +80,23 @@ func (m *Memory) CanFreePages(string) (bool, error) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	return m.blockBytes == PageSize, nil
+}
+
+// SetMountPoint makes the paths at and below mountPoint appear to be on a file system that is mounted there.
+func (m *Memory) SetMountPoint(mountPoint string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.mountPoint = mountPoint
+}
+
+// FindMountPoint implements FS.
+func (m *Memory) FindMountPoint(name string) (string, error) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if m.mountPoint != "" && isWithin(name, m.mountPoint) {
+		return m.mountPoint, nil
+	}
+	return "/", nil
 }
 
 // SetFaultHook installs hook; nil removes it. Clones do not inherit it.

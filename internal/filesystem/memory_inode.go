@@ -88,6 +88,7 @@ func (m *Memory) cloneWith(cloner cloner) *Memory {
 	clone := NewMemory()
 	clone.capacityBytes = m.capacityBytes
 	clone.blockBytes = m.blockBytes
+	clone.mountPoint = m.mountPoint
 	clone.root = cloner.cloneInode(m.root)
 	for _, node := range cloner.clones {
 		clone.allocatedBytes += int64(len(node.pages)) * PageSize

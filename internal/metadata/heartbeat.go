@@ -28,6 +28,7 @@ func (h *delayHistory) addSample(delay time.Duration) (median time.Duration) {
 // fillHeartbeat reports the groups that the server leads. It reads only cached state.
 func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 	request.SyncCount = &protocol.SyncCount{StoreId: s.host.StoreID(), Count: s.host.SyncCount()}
+	request.MountPoint = s.options.Node.MountPoint
 	delay := s.delays.addSample(s.host.GetSyncDuration() + s.transport.pool.GetMinRoundTripTime())
 	request.ReplicationDelayUs = uint64(max(delay.Microseconds(), 1))
 	activity := &protocol.Activity{}

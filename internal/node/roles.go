@@ -21,10 +21,16 @@ func (n *Node) startStorage() error {
 }
 
 func (n *Node) startMetadata() error {
+	mountPoint, err := n.environment.FS.FindMountPoint(n.config.DataDirectory)
+	if err != nil {
+		n.environment.Logger.Warn("cannot check that data_directory is mounted", "error", err)
+	}
+	record := n.config.ToProto()
+	record.MountPoint = mountPoint
 	n.agent.StartPeerClockPolling()
 	genesis := n.config.Genesis
 	server, err := metadata.Start(n.ctx, metadata.Options{
-		Node: n.config.ToProto(), Directory: n.config.DataDirectory, FS: n.environment.FS, ClusterID: n.config.ClusterID,
+		Node: record, Directory: n.config.DataDirectory, FS: n.environment.FS, ClusterID: n.config.ClusterID,
 		InitialAddresses: genesis.MetadataAddresses, Settings: genesis.Settings.ToProto(),
 		AdminKey:   &protocol.AccessKey{Id: genesis.AdminAccessKey, Secret: genesis.AdminSecretKey, Name: "admin", IsAdmin: true},
 		CacheBytes: int64(n.config.CacheSize), Router: n.router, Server: n.server, Agent: n.agent,

@@ -460,7 +460,11 @@ type Node struct {
 	// The operator declared in a recovery that this server no longer exists, so it is no witness until it registers.
 	IsRetired bool `protobuf:"varint,15,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
 	// Metadata servers: it has been far slower than the others, so it leads only groups that no other replica can.
-	IsSlow        bool `protobuf:"varint,20,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	IsSlow bool `protobuf:"varint,20,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	// Metadata servers: the mount point of the data directory's file system. Empty if unknown.
+	MountPoint string `protobuf:"bytes,30,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	// Metadata servers: its latest registration was refused, because nothing was mounted at mount_point.
+	IsUnmounted   bool `protobuf:"varint,31,opt,name=is_unmounted,json=isUnmounted,proto3" json:"is_unmounted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,6 +611,20 @@ func (x *Node) GetIsSlow() bool {
 	return false
 }
 
+func (x *Node) GetMountPoint() string {
+	if x != nil {
+		return x.MountPoint
+	}
+	return ""
+}
+
+func (x *Node) GetIsUnmounted() bool {
+	if x != nil {
+		return x.IsUnmounted
+	}
+	return false
+}
+
 type Disk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -625,9 +643,13 @@ type Disk struct {
 	StoredBytes   uint64 `protobuf:"varint,10,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// Grows each time the disk is opened. The shards then audit it, since it may have been rolled back.
 	OpenCount uint64 `protobuf:"varint,11,opt,name=open_count,json=openCount,proto3" json:"open_count,omitempty"`
-	// Its node has registered another store at its path. That may be a mistake, such as a missing mount, so
+	// Its node has registered another store at its path. That may be a mistake, such as a wrong mount, so
 	// the disk is active again if it returns. If it has been removed by then, its store gets a new disk ID.
-	IsReplaced    bool `protobuf:"varint,12,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	IsReplaced bool `protobuf:"varint,12,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	// The mount point of path's file system. Empty if unknown, or if another store has been registered at path since.
+	MountPoint string `protobuf:"bytes,13,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	// Its node's latest registration lists path with nothing mounted at mount_point, so no store there is accepted.
+	IsUnmounted   bool `protobuf:"varint,14,opt,name=is_unmounted,json=isUnmounted,proto3" json:"is_unmounted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +764,20 @@ func (x *Disk) GetOpenCount() uint64 {
 func (x *Disk) GetIsReplaced() bool {
 	if x != nil {
 		return x.IsReplaced
+	}
+	return false
+}
+
+func (x *Disk) GetMountPoint() string {
+	if x != nil {
+		return x.MountPoint
+	}
+	return ""
+}
+
+func (x *Disk) GetIsUnmounted() bool {
+	if x != nil {
+		return x.IsUnmounted
 	}
 	return false
 }
@@ -1406,7 +1442,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x12min_fragment_bytes\x18\r \x01(\rR\x10minFragmentBytes\x125\n" +
 	"\x17repair_bytes_per_second\x18\x0e \x01(\x04R\x14repairBytesPerSecond\x123\n" +
 	"\x16scrub_bytes_per_second\x18\x0f \x01(\x04R\x13scrubBytesPerSecond\x12\x1a\n" +
-	"\brevision\x18\x10 \x01(\rR\brevision\"\xbe\x03\n" +
+	"\brevision\x18\x10 \x01(\rR\brevision\"\x82\x04\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -1425,7 +1461,10 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\ris_relabeling\x18\x0e \x01(\bR\fisRelabeling\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18\x0f \x01(\bR\tisRetired\x12\x17\n" +
-	"\ais_slow\x18\x14 \x01(\bR\x06isSlow\"\xe2\x02\n" +
+	"\ais_slow\x18\x14 \x01(\bR\x06isSlow\x12\x1f\n" +
+	"\vmount_point\x18\x1e \x01(\tR\n" +
+	"mountPoint\x12!\n" +
+	"\fis_unmounted\x18\x1f \x01(\bR\visUnmounted\"\xa6\x03\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x17\n" +
@@ -1443,7 +1482,10 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\n" +
 	"open_count\x18\v \x01(\x04R\topenCount\x12\x1f\n" +
 	"\vis_replaced\x18\f \x01(\bR\n" +
-	"isReplaced\"\xf3\x01\n" +
+	"isReplaced\x12\x1f\n" +
+	"\vmount_point\x18\r \x01(\tR\n" +
+	"mountPoint\x12!\n" +
+	"\fis_unmounted\x18\x0e \x01(\bR\visUnmounted\"\xf3\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12,\n" +

@@ -143,13 +143,15 @@ type RegisterNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if previous_start_id did not match.
 	NodeId uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// In the order of the request's disks; 0 for a disk whose store_id is 0.
+	// In the order of the request's disks; 0 for a disk whose store_id is 0 or whose mount is missing.
 	DiskIds []uint32 `protobuf:"varint,2,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
 	Epoch   uint64   `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The present Node.start_id.
-	StartId       uint64 `protobuf:"fixed64,4,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartId uint64 `protobuf:"fixed64,4,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	// If set, a metadata server's store is refused, and node_id is 0. It is no error, since the map records the refusal.
+	MissingMountPoint string `protobuf:"bytes,5,opt,name=missing_mount_point,json=missingMountPoint,proto3" json:"missing_mount_point,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RegisterNodeResponse) Reset() {
@@ -208,6 +210,13 @@ func (x *RegisterNodeResponse) GetStartId() uint64 {
 		return x.StartId
 	}
 	return 0
+}
+
+func (x *RegisterNodeResponse) GetMissingMountPoint() string {
+	if x != nil {
+		return x.MissingMountPoint
+	}
+	return ""
 }
 
 // SyncCount is the fsynced counter of a metadata store. A store whose own
@@ -281,8 +290,10 @@ type HeartbeatRequest struct {
 	Divergences        []*Divergence `protobuf:"bytes,11,rep,name=divergences,proto3" json:"divergences,omitempty"`
 	// Metadata servers: the recent duration of a log write, plus the round-trip time to the nearest Raft peer.
 	ReplicationDelayUs uint64 `protobuf:"varint,20,opt,name=replication_delay_us,json=replicationDelayUs,proto3" json:"replication_delay_us,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Repeats Node.mount_point, for the same reason as revision.
+	MountPoint    string `protobuf:"bytes,30,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -383,6 +394,13 @@ func (x *HeartbeatRequest) GetReplicationDelayUs() uint64 {
 		return x.ReplicationDelayUs
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetMountPoint() string {
+	if x != nil {
+		return x.MountPoint
+	}
+	return ""
 }
 
 // Divergence reports that the node's replica of a group has other state than the replica on another node.
@@ -1164,6 +1182,59 @@ func (x *ConfirmRecoveryRequest) GetKnownEpoch() uint64 {
 	return 0
 }
 
+// ForgetMountRequest clears mount_point in those records of a node that have is_unmounted set.
+type ForgetMountRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeName      string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	MountPoint    string                 `protobuf:"bytes,2,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetMountRequest) Reset() {
+	*x = ForgetMountRequest{}
+	mi := &file_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetMountRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetMountRequest) ProtoMessage() {}
+
+func (x *ForgetMountRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetMountRequest.ProtoReflect.Descriptor instead.
+func (*ForgetMountRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ForgetMountRequest) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *ForgetMountRequest) GetMountPoint() string {
+	if x != nil {
+		return x.MountPoint
+	}
+	return ""
+}
+
 // UpdateSettingsRequest replaces the settings; it fails if a fixed one differs,
 // or if settings.epoch is not that of the present settings.
 type UpdateSettingsRequest struct {
@@ -1175,7 +1246,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1258,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1271,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -1226,7 +1297,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1309,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1322,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClusterStatus) GetMap() *ClusterMap {
@@ -1309,7 +1380,7 @@ type ActivitySample struct {
 
 func (x *ActivitySample) Reset() {
 	*x = ActivitySample{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1392,7 @@ func (x *ActivitySample) String() string {
 func (*ActivitySample) ProtoMessage() {}
 
 func (x *ActivitySample) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1405,7 @@ func (x *ActivitySample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivitySample.ProtoReflect.Descriptor instead.
 func (*ActivitySample) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ActivitySample) GetUnixMs() int64 {
@@ -1426,7 +1497,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1509,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1522,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeStatus) GetNodeId() uint32 {
@@ -1523,7 +1594,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1606,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1619,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GroupStatus) GetGroupId() uint32 {
@@ -1590,7 +1661,7 @@ type GetWitnessRequest struct {
 
 func (x *GetWitnessRequest) Reset() {
 	*x = GetWitnessRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1673,7 @@ func (x *GetWitnessRequest) String() string {
 func (*GetWitnessRequest) ProtoMessage() {}
 
 func (x *GetWitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1686,7 @@ func (x *GetWitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWitnessRequest.ProtoReflect.Descriptor instead.
 func (*GetWitnessRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetWitnessRequest) GetStoreId() uint64 {
@@ -1645,7 +1716,7 @@ type GetWitnessResponse struct {
 
 func (x *GetWitnessResponse) Reset() {
 	*x = GetWitnessResponse{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1728,7 @@ func (x *GetWitnessResponse) String() string {
 func (*GetWitnessResponse) ProtoMessage() {}
 
 func (x *GetWitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1741,7 @@ func (x *GetWitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWitnessResponse.ProtoReflect.Descriptor instead.
 func (*GetWitnessResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetWitnessResponse) GetCount() uint64 {
@@ -1705,15 +1776,16 @@ const file_control_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\v2\r.cpstore.NodeR\x04node\x12#\n" +
 	"\x05disks\x18\x02 \x03(\v2\r.cpstore.DiskR\x05disks\x12\x19\n" +
 	"\bstart_id\x18\x03 \x01(\x06R\astartId\x12*\n" +
-	"\x11previous_start_id\x18\x04 \x01(\x06R\x0fpreviousStartId\"{\n" +
+	"\x11previous_start_id\x18\x04 \x01(\x06R\x0fpreviousStartId\"\xab\x01\n" +
 	"\x14RegisterNodeResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x19\n" +
 	"\bdisk_ids\x18\x02 \x03(\rR\adiskIds\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x19\n" +
-	"\bstart_id\x18\x04 \x01(\x06R\astartId\"<\n" +
+	"\bstart_id\x18\x04 \x01(\x06R\astartId\x12.\n" +
+	"\x13missing_mount_point\x18\x05 \x01(\tR\x11missingMountPoint\"<\n" +
 	"\tSyncCount\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xc0\x03\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xe1\x03\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12)\n" +
 	"\x05disks\x18\x02 \x03(\v2\x13.cpstore.DiskReportR\x05disks\x12,\n" +
@@ -1726,7 +1798,9 @@ const file_control_proto_rawDesc = "" +
 	" \x01(\x03R\vclockUnixMs\x12/\n" +
 	"\x13recommended_sysctls\x18\x19 \x03(\tR\x12recommendedSysctls\x125\n" +
 	"\vdivergences\x18\v \x03(\v2\x13.cpstore.DivergenceR\vdivergences\x120\n" +
-	"\x14replication_delay_us\x18\x14 \x01(\x04R\x12replicationDelayUs\"K\n" +
+	"\x14replication_delay_us\x18\x14 \x01(\x04R\x12replicationDelayUs\x12\x1f\n" +
+	"\vmount_point\x18\x1e \x01(\tR\n" +
+	"mountPoint\"K\n" +
 	"\n" +
 	"Divergence\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\"\n" +
@@ -1791,7 +1865,11 @@ const file_control_proto_rawDesc = "" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\"9\n" +
 	"\x16ConfirmRecoveryRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
-	"knownEpoch\"F\n" +
+	"knownEpoch\"R\n" +
+	"\x12ForgetMountRequest\x12\x1b\n" +
+	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x1f\n" +
+	"\vmount_point\x18\x02 \x01(\tR\n" +
+	"mountPoint\"F\n" +
 	"\x15UpdateSettingsRequest\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.cpstore.SettingsR\bsettings\"\x83\x02\n" +
 	"\rClusterStatus\x12%\n" +
@@ -1849,7 +1927,7 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_control_proto_goTypes = []any{
 	(*MapChange)(nil),              // 0: cpstore.MapChange
 	(*RegisterNodeRequest)(nil),    // 1: cpstore.RegisterNodeRequest
@@ -1868,41 +1946,42 @@ var file_control_proto_goTypes = []any{
 	(*DrainNodeRequest)(nil),       // 14: cpstore.DrainNodeRequest
 	(*DrainDiskRequest)(nil),       // 15: cpstore.DrainDiskRequest
 	(*ConfirmRecoveryRequest)(nil), // 16: cpstore.ConfirmRecoveryRequest
-	(*UpdateSettingsRequest)(nil),  // 17: cpstore.UpdateSettingsRequest
-	(*ClusterStatus)(nil),          // 18: cpstore.ClusterStatus
-	(*ActivitySample)(nil),         // 19: cpstore.ActivitySample
-	(*NodeStatus)(nil),             // 20: cpstore.NodeStatus
-	(*GroupStatus)(nil),            // 21: cpstore.GroupStatus
-	(*GetWitnessRequest)(nil),      // 22: cpstore.GetWitnessRequest
-	(*GetWitnessResponse)(nil),     // 23: cpstore.GetWitnessResponse
-	(*Node)(nil),                   // 24: cpstore.Node
-	(*Disk)(nil),                   // 25: cpstore.Disk
-	(*RepairReport)(nil),           // 26: cpstore.RepairReport
-	(*AccessKey)(nil),              // 27: cpstore.AccessKey
-	(*Settings)(nil),               // 28: cpstore.Settings
-	(*ClusterMap)(nil),             // 29: cpstore.ClusterMap
+	(*ForgetMountRequest)(nil),     // 17: cpstore.ForgetMountRequest
+	(*UpdateSettingsRequest)(nil),  // 18: cpstore.UpdateSettingsRequest
+	(*ClusterStatus)(nil),          // 19: cpstore.ClusterStatus
+	(*ActivitySample)(nil),         // 20: cpstore.ActivitySample
+	(*NodeStatus)(nil),             // 21: cpstore.NodeStatus
+	(*GroupStatus)(nil),            // 22: cpstore.GroupStatus
+	(*GetWitnessRequest)(nil),      // 23: cpstore.GetWitnessRequest
+	(*GetWitnessResponse)(nil),     // 24: cpstore.GetWitnessResponse
+	(*Node)(nil),                   // 25: cpstore.Node
+	(*Disk)(nil),                   // 26: cpstore.Disk
+	(*RepairReport)(nil),           // 27: cpstore.RepairReport
+	(*AccessKey)(nil),              // 28: cpstore.AccessKey
+	(*Settings)(nil),               // 29: cpstore.Settings
+	(*ClusterMap)(nil),             // 30: cpstore.ClusterMap
 }
 var file_control_proto_depIdxs = []int32{
-	24, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
-	25, // 1: cpstore.RegisterNodeRequest.disks:type_name -> cpstore.Disk
+	25, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
+	26, // 1: cpstore.RegisterNodeRequest.disks:type_name -> cpstore.Disk
 	7,  // 2: cpstore.HeartbeatRequest.disks:type_name -> cpstore.DiskReport
 	8,  // 3: cpstore.HeartbeatRequest.groups:type_name -> cpstore.GroupReport
 	3,  // 4: cpstore.HeartbeatRequest.sync_count:type_name -> cpstore.SyncCount
 	9,  // 5: cpstore.HeartbeatRequest.activity:type_name -> cpstore.Activity
 	5,  // 6: cpstore.HeartbeatRequest.divergences:type_name -> cpstore.Divergence
 	3,  // 7: cpstore.HeartbeatResponse.sync_counts:type_name -> cpstore.SyncCount
-	26, // 8: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
-	27, // 9: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
-	28, // 10: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
-	29, // 11: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
-	20, // 12: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
-	21, // 13: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
-	19, // 14: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
+	27, // 8: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
+	28, // 9: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
+	29, // 10: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
+	30, // 11: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
+	21, // 12: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
+	22, // 13: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
+	20, // 14: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
 	7,  // 15: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
 	9,  // 16: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
 	5,  // 17: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
 	8,  // 18: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
-	29, // 19: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
+	30, // 19: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
 	20, // [20:20] is the sub-list for method output_type
 	20, // [20:20] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
@@ -1923,7 +2002,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -69,6 +69,7 @@ const (
 	Method_UPDATE_SETTINGS  Method = 69
 	Method_GET_STATUS       Method = 70 // Takes Empty; returns ClusterStatus.
 	Method_CONFIRM_RECOVERY Method = 75 // Returns MapChange.
+	Method_FORGET_MOUNT     Method = 79 // Returns MapChange.
 )
 
 // Enum value maps for Method.
@@ -112,6 +113,7 @@ var (
 		69: "UPDATE_SETTINGS",
 		70: "GET_STATUS",
 		75: "CONFIRM_RECOVERY",
+		79: "FORGET_MOUNT",
 	}
 	Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED": 0,
@@ -152,6 +154,7 @@ var (
 		"UPDATE_SETTINGS":    69,
 		"GET_STATUS":         70,
 		"CONFIRM_RECOVERY":   75,
+		"FORGET_MOUNT":       79,
 	}
 )
 
@@ -631,7 +634,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x05proof\x18\x04 \x01(\fR\x05proof\x12$\n" +
 	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12'\n" +
 	"\x06method\x18\x06 \x01(\x0e2\x0f.cpstore.MethodR\x06method\x12\x17\n" +
-	"\acall_id\x18\a \x01(\x04R\x06callId*\xc4\x05\n" +
+	"\acall_id\x18\a \x01(\x04R\x06callId*\xd6\x05\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -677,7 +680,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\x0fUPDATE_SETTINGS\x10E\x12\x0e\n" +
 	"\n" +
 	"GET_STATUS\x10F\x12\x14\n" +
-	"\x10CONFIRM_RECOVERY\x10K*\xef\x03\n" +
+	"\x10CONFIRM_RECOVERY\x10K\x12\x10\n" +
+	"\fFORGET_MOUNT\x10O*\xef\x03\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\x0e\n" +
 	"\n" +

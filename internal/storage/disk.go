@@ -34,9 +34,13 @@ type disk struct {
 	logger  *slog.Logger
 	path    string
 	// storeID is 0, and store nil, if the directory could not be opened. A
-	// store that fails stays here and answers DISK_OFFLINE.
-	storeID uint64
+	// store that fails stays here and answers DISK_OFFLINE. A refusal resets storeID.
+	storeID atomic.Uint64
 	store   atomic.Pointer[segment.Store]
+	// mountPoint is that of path before the store was opened, or "" if it is unknown.
+	mountPoint string
+	// refusal receives, at most once, why the control group did not accept the store.
+	refusal chan error
 	// id caches the disk's ID in the map; 0 until it has been found.
 	id    atomic.Uint32
 	reads *admission.Queue
@@ -53,7 +57,17 @@ func newDisk(options *Options, path string) *disk {
 		MaxQueuedCount: maxQueuedReadCount, MaxDelay: maxReadDelay,
 	}
 	d.backlog.Store(&backlog{})
+	d.refusal = make(chan error, 1)
 	return d
+}
+
+// readMountPoint precedes open, so that a mount between the two calls causes a refusal and hides no accepted store.
+func (d *disk) readMountPoint() {
+	var err error
+	d.mountPoint, err = d.options.FS.FindMountPoint(d.path)
+	if err != nil {
+		d.logger.Warn("cannot check that the disk is mounted", "error", err)
+	}
 }
 
 func (d *disk) open() error {
@@ -66,7 +80,7 @@ func (d *disk) open() error {
 	if err != nil {
 		return err
 	}
-	if d.storeID != 0 && store.ID() != d.storeID {
+	if d.storeID.Load() != 0 && store.ID() != d.storeID.Load() {
 		return errors.Join(errors.New("the directory has been emptied; restart the node to register it"), store.Close())
 	}
 	d.store.Store(store)
@@ -80,15 +94,16 @@ func (d *disk) isOnline() bool {
 
 // findRecord returns the disk's record in the map, or nil. view may be nil.
 func (d *disk) findRecord(view *clustermap.View) *protocol.Disk {
-	if view == nil || d.storeID == 0 {
+	storeID := d.storeID.Load()
+	if view == nil || storeID == 0 {
 		return nil
 	}
 	// A recovered map may have given the cached ID to another disk.
-	if record := view.Disk(d.id.Load()); record.GetStoreId() == d.storeID {
+	if record := view.Disk(d.id.Load()); record.GetStoreId() == storeID {
 		return record
 	}
 	for _, record := range view.Disks() {
-		if record.StoreId == d.storeID && view.Node(record.NodeId).GetName() == d.options.Node.Name {
+		if record.StoreId == storeID && view.Node(record.NodeId).GetName() == d.options.Node.Name {
 			d.id.Store(record.Id)
 			return record
 		}
@@ -127,16 +142,18 @@ func (d *disk) supervise(ctx context.Context) {
 		var running sync.WaitGroup
 		running.Go(func() { newCollector(d, store).run(storeCtx) })
 		running.Go(func() { newScrubber(d, store).run(storeCtx) })
+		var refusal error
 		select {
 		case <-ctx.Done():
 		case <-store.Done():
+		case refusal = <-d.refusal:
 		}
 		cancel()
 		running.Wait()
 		if ctx.Err() != nil {
 			return
 		}
-		err := errors.Join(store.Err(), store.Close())
+		err := errors.Join(refusal, store.Err(), store.Close())
 		d.logger.Error("the disk is offline", "error", err)
 		if !errors.Is(err, segment.ErrIndexCorrupt) || async.Sleep(ctx, minReopenInterval-time.Since(openedAt)) != nil {
 			return

@@ -166,7 +166,7 @@ func (s *Server) countOrphans(ctx context.Context, _ *rpc.Call, request *protoco
 		return nil, err
 	}
 	var orphanCount atomic.Uint64
-	err = fetchVerdicts(ctx, s.options.Router, request.DiskId, d.storeID, ids, func(answers []answer) {
+	err = fetchVerdicts(ctx, s.options.Router, request.DiskId, d.storeID.Load(), ids, func(answers []answer) {
 		for _, a := range answers {
 			if a.verdict != protocol.Verdict_VERDICT_KEEP {
 				orphanCount.Add(1)

@@ -91,7 +91,10 @@ func (s *Server) openDisks() error {
 	for i, path := range paths {
 		d := newDisk(&s.options, path)
 		s.disks = append(s.disks, d)
-		opening.Go(func() { openErrors[i] = d.open() })
+		opening.Go(func() {
+			d.readMountPoint()
+			openErrors[i] = d.open()
+		})
 	}
 	opening.Wait()
 	if !slices.Contains(openErrors, nil) {
@@ -103,11 +106,11 @@ func (s *Server) openDisks() error {
 			d.logger.Error("the disk is offline", "error", openErrors[i])
 			continue
 		}
-		d.storeID = d.store.Load().ID()
-		if original, isCopy := pathByStoreID[d.storeID]; isCopy {
+		d.storeID.Store(d.store.Load().ID())
+		if original, isCopy := pathByStoreID[d.storeID.Load()]; isCopy {
 			return errors.Join(fmt.Errorf("disks %s and %s have the same store ID, so one is a copy of the other", original, d.path), s.closeDisks())
 		}
-		pathByStoreID[d.storeID] = d.path
+		pathByStoreID[d.storeID.Load()] = d.path
 	}
 	return nil
 }
@@ -151,12 +154,14 @@ func (s *Server) register(ctx context.Context) {
 		for i, d := range s.disks {
 			stats := d.getStats()
 			records[i] = &protocol.Disk{
-				Path: d.path, StoreId: d.storeID, CapacityBytes: stats.CapacityBytes, FreeBytes: stats.FreeBytes, StoredBytes: stats.StoredBytes,
+				Path: d.path, MountPoint: d.mountPoint, StoreId: d.storeID.Load(),
+				CapacityBytes: stats.CapacityBytes, FreeBytes: stats.FreeBytes, StoredBytes: stats.StoredBytes,
 			}
 		}
 		response, err := s.options.Agent.Register(ctx, s.options.Node, records)
 		s.isRefused.Store(err != nil)
 		if err == nil {
+			s.closeUnmountedDisks(response)
 			s.startHeartbeats(response)
 			err = s.waitUntilUnregistered(ctx, response.Epoch)
 		}
@@ -200,7 +205,7 @@ func (s *Server) startHeartbeats(registration *protocol.RegisterNodeResponse) {
 			isRemoved := record.State == protocol.State_STATE_REMOVED
 			return record.NodeId == registration.NodeId && record.Path == d.path && !isRemoved
 		})
-		if d.storeID == 0 && !isListed {
+		if d.storeID.Load() == 0 && !isListed {
 			missingDisks = append(missingDisks, &protocol.DiskReport{Path: d.path, IsOffline: true})
 		}
 	}
@@ -227,7 +232,7 @@ func (s *Server) findDisk(view *clustermap.View, diskID uint32) (*disk, error) {
 		return nil, protocol.Errorf(protocol.Code_DISK_OFFLINE, "disk %d of node %s has been removed", diskID, name)
 	}
 	for _, d := range s.disks {
-		if d.storeID != 0 && d.storeID == record.StoreId {
+		if record.StoreId != 0 && d.storeID.Load() == record.StoreId {
 			return d, nil
 		}
 	}

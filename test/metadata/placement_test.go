@@ -19,9 +19,9 @@ func (f *fixture) requireHealthWithin(timeout time.Duration) {
 	require.NoError(f.t, err)
 }
 
-// runWithoutMounts restarts storage servers without their data_directory mounted, with a pause of interval
-// after each. After duration, it restarts all of them at once with their mounts.
-func (f *fixture) runWithoutMounts(serverCount int, interval, duration time.Duration) {
+// runWithEmptyDirectories restarts storage servers on empty root file systems, with a pause of interval
+// after each. After action, it restarts all of them at once on their original ones.
+func (f *fixture) runWithEmptyDirectories(serverCount int, interval time.Duration, action func()) {
 	mounted := map[*simcluster.Node]*filesystem.Memory{}
 	for _, storage := range f.ListNodes(config.RoleStorage)[:serverCount] {
 		require.NoError(f.t, storage.Shutdown())
@@ -30,7 +30,7 @@ func (f *fixture) runWithoutMounts(serverCount int, interval, duration time.Dura
 		f.startNodes(storage)
 		time.Sleep(interval)
 	}
-	time.Sleep(duration)
+	action()
 	for storage, fileSystem := range mounted {
 		storage.ReplaceDisk(fileSystem)
 	}
@@ -38,6 +38,7 @@ func (f *fixture) runWithoutMounts(serverCount int, interval, duration time.Dura
 }
 
 // Storage servers start once without their data_directory mounted, and later again with it.
+// The map does not know the mount, as after v0.1.0, so the empty directories are accepted.
 func TestWritesResumeAfterDataDirectoriesAreMountedAgain(t *testing.T) {
 	t.Run("3 servers in turn", func(t *testing.T) {
 		runSimulation(t, func(options *simcluster.Options) { options.StorageCount = 8 }, remountServersInTurn)
@@ -49,7 +50,7 @@ func TestWritesResumeAfterDataDirectoriesAreMountedAgain(t *testing.T) {
 		t.Run(fmt.Sprint(absence.serverCount, " servers for ", absence.duration), func(t *testing.T) {
 			runSimulation(t, func(options *simcluster.Options) { options.StorageCount = 8 }, func(_ *testing.T, f *fixture) {
 				f.putFullStripes("before-", 20)
-				f.runWithoutMounts(absence.serverCount, 0, absence.duration)
+				f.runWithEmptyDirectories(absence.serverCount, 0, func() { time.Sleep(absence.duration) })
 				time.Sleep(30 * time.Second)
 				f.requireHealthWithin(10 * time.Minute)
 
@@ -93,7 +94,7 @@ func TestRemountHidesAtMostTheParityOfAStripe(t *testing.T) {
 		t.Run(mover, func(t *testing.T) {
 			runSimulation(t, configure, func(_ *testing.T, f *fixture) {
 				f.putFullStripes("key-", test.objectCount)
-				f.runWithoutMounts(test.serverCount, test.interval, test.duration)
+				f.runWithEmptyDirectories(test.serverCount, test.interval, func() { time.Sleep(test.duration) })
 				time.Sleep(30 * time.Second)
 				f.requireContents()
 			})
