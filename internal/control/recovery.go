@@ -83,9 +83,12 @@ func AddRecoveredShard(
 	}
 }
 
+// SealChecker reports whether every recovered shard holds a bucket's seal with the given generation.
+type SealChecker func(bucketID uint32, generation uint64) bool
+
 // RetireUnsealedBuckets retires the ID of each deleted bucket for which a shard's copy lacks the seal of that deletion.
 // Such a copy is older or newer than the map, and may hold objects that a new bucket must not expose.
-func RetireUnsealedBuckets(clusterMap *protocol.ClusterMap, hasSeal func(bucketID uint32, generation uint64) bool) {
+func RetireUnsealedBuckets(clusterMap *protocol.ClusterMap, hasSeal SealChecker) {
 	for _, bucket := range clusterMap.Buckets {
 		if bucket.IsDeleted && !hasSeal(bucket.Id, bucket.SealGeneration) {
 			bucket.IsIdRetired = true

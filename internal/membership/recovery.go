@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
@@ -48,12 +49,16 @@ type recovery struct {
 	RecoveryOptions
 	sources      []recoverySource
 	survivingMap *protocol.ClusterMap
+	// shards holds the state of the shards that have been imported.
+	shards []*shard.Shard
 }
 
 // recoverySource is a surviving store, and the last map that its replicas followed.
 type recoverySource struct {
 	store *multiraft.OfflineStore
 	view  *clustermap.View
+	// genesis is the map at which the control group's log starts. It may be nil.
+	genesis *protocol.ClusterMap
 }
 
 // Recover builds a new store from the newest surviving replica of each shard and the newest surviving map, and
@@ -95,11 +100,13 @@ func (r *recovery) openSources() error {
 			r.Logger.Warn("skipping a directory without replicas", "directory", directory)
 			continue
 		}
-		source, err := multiraft.OpenOffline(r.makeHostOptions(r.FS.PathJoin(directory, storeDirectoryName)))
+		options := r.makeHostOptions(r.FS.PathJoin(directory, storeDirectoryName), nil, r.observeMap)
+		store, err := multiraft.OpenOffline(options)
 		if err != nil {
 			return err
 		}
-		r.sources = append(r.sources, recoverySource{store: source, view: clustermap.New(record.Map)})
+		source := recoverySource{store: store, view: clustermap.New(record.Map), genesis: record.Genesis}
+		r.sources = append(r.sources, source)
 		r.observeMap(record.Map)
 	}
 	if r.survivingMap == nil {
@@ -115,19 +122,23 @@ func (r *recovery) observeMap(clusterMap *protocol.ClusterMap) {
 	}
 }
 
-func (r *recovery) makeHostOptions(storePath string) multiraft.Options {
-	return multiraft.Options{FS: r.FS, Directory: r.FS.PathJoin(storePath, raftDirectoryName), ClusterID: r.ClusterID, Logger: r.Logger, NewStateMachine: r.newStateMachine}
+// makeHostOptions passes genesis and onChange to control.NewStateMachine.
+func (r *recovery) makeHostOptions(
+	storePath string, genesis *protocol.ClusterMap, onChange func(*protocol.ClusterMap),
+) multiraft.Options {
+	return multiraft.Options{
+		FS: r.FS, Directory: r.FS.PathJoin(storePath, raftDirectoryName), ClusterID: r.ClusterID, Logger: r.Logger,
+		NewStateMachine: func(groupID uint32) multiraft.StateMachine {
+			if groupID == protocol.ControlGroupID {
+				return control.NewStateMachine(genesis, onChange)
+			}
+			return newShard(groupID)
+		},
+	}
 }
 
 func newShard(groupID uint32) *shard.Shard {
 	return shard.New(groupID, shard.Options{KeyPrefix: multiraft.KeyPrefix(groupID)})
-}
-
-func (r *recovery) newStateMachine(groupID uint32) multiraft.StateMachine {
-	if groupID == protocol.ControlGroupID {
-		return control.NewStateMachine(nil, r.observeMap)
-	}
-	return newShard(groupID)
 }
 
 // chooseSources returns the source of each shard, by shard ID.
@@ -148,21 +159,38 @@ func (r *recovery) chooseSources() (sources []*multiraft.OfflineStore, err error
 	return sources, nil
 }
 
-// findNewestStore returns the store with the newest replica of a shard, or nil. Raft terms restart
+// findNewestStore returns the store with the newest replica of a group, or nil. Raft terms restart
 // at a recovery, so only the replicas that descend from the latest one are compared.
-func (r *recovery) findNewestStore(shardID uint32) (*multiraft.OfflineStore, error) {
+func (r *recovery) findNewestStore(groupID uint32) (*multiraft.OfflineStore, error) {
 	storesByEpoch := map[uint64][]*multiraft.OfflineStore{}
 	for _, source := range r.sources {
-		epoch := source.view.Group(shardID).GetRecovery().GetEpoch()
+		epoch := getRecoveryEpoch(source.view, groupID)
 		storesByEpoch[epoch] = append(storesByEpoch[epoch], source.store)
 	}
 	for _, epoch := range slices.Backward(slices.Sorted(maps.Keys(storesByEpoch))) {
-		store, err := multiraft.FindNewestStore(storesByEpoch[epoch], shardID)
+		store, err := multiraft.FindNewestStore(storesByEpoch[epoch], groupID)
 		if store != nil || err != nil {
 			return store, err
 		}
 	}
 	return nil, nil
+}
+
+// findControlSource returns the source with the newest control replica, or the zero value. It ignores the replicas
+// from before the surviving map's last recovery, since that may have given their bucket IDs to other names.
+func (r *recovery) findControlSource() (recoverySource, error) {
+	store, err := r.findNewestStore(protocol.ControlGroupID)
+	expectedEpoch := getRecoveryEpoch(clustermap.New(r.survivingMap), protocol.ControlGroupID)
+	for _, source := range r.sources {
+		if (source.store == store) && (getRecoveryEpoch(source.view, protocol.ControlGroupID) == expectedEpoch) {
+			return source, nil
+		}
+	}
+	return recoverySource{}, err
+}
+
+func getRecoveryEpoch(view *clustermap.View, groupID uint32) uint64 {
+	return view.Group(groupID).GetRecovery().GetEpoch()
 }
 
 // getHorizonLowerBound returns a lower bound of a shard's later ID horizons. An upgrade may lower one of Revision0.
@@ -183,7 +211,11 @@ func (r *recovery) buildStore(ctx context.Context) (err error) {
 	if err := r.FS.RemoveAll(storePath); err != nil {
 		return err
 	}
-	host, err := multiraft.Open(r.makeHostOptions(storePath))
+	controlSource, err := r.findControlSource()
+	if err != nil {
+		return err
+	}
+	host, err := multiraft.Open(r.makeHostOptions(storePath, controlSource.genesis, func(*protocol.ClusterMap) {}))
 	if err != nil {
 		return err
 	}
@@ -208,12 +240,40 @@ func (r *recovery) buildStore(ctx context.Context) (err error) {
 		}
 		stats := machine.GetStats()
 		control.AddRecoveredShard(recoveredMap, shardID, getHorizonLowerBound(stats), stats.FencedDisks)
-		control.RetireUnsealedBuckets(recoveredMap, machine.HasSeal)
+		r.shards = append(r.shards, machine)
 		control.AddRecoveredBuckets(recoveredMap, machine.GetHighestBucketID())
 		r.Logger.Info("recovered a shard", "shard_id", shardID, "object_count", stats.ObjectCount)
 	}
-	if err := host.BootstrapGroup(protocol.ControlGroupID, replicaID, []uint64{replicaID}); err != nil {
-		return err
+	control.RetireUnsealedBuckets(recoveredMap, r.hasSeal)
+	err = r.createControlReplica(host, controlSource.store, recoveredMap, unixSeconds)
+	if err != nil {
+		return fmt.Errorf("recover the control group: %w", err)
 	}
 	return writeRecord(r.FS, storePath, &protocol.MembershipRecord{StoreId: host.StoreID(), Genesis: recoveredMap, Map: recoveredMap})
+}
+
+// hasSeal implements control.SealChecker.
+func (r *recovery) hasSeal(bucketID uint32, generation uint64) bool {
+	lacksSeal := func(machine *shard.Shard) bool { return !machine.HasSeal(bucketID, generation) }
+	return !slices.ContainsFunc(r.shards, lacksSeal)
+}
+
+// createControlReplica keeps only the archived bucket tombstones of source, which may be nil.
+func (r *recovery) createControlReplica(
+	host *multiraft.Host, source *multiraft.OfflineStore, recoveredMap *protocol.ClusterMap, unixSeconds uint64,
+) error {
+	replicaID := recoveredMap.Groups[0].Replicas[0].Id
+	if source == nil {
+		if recoveredMap.PrunedEpoch > 0 {
+			r.Logger.Warn("no source has a replica of the control group, so the pruned bucket tombstones are lost")
+		}
+		return host.BootstrapGroup(protocol.ControlGroupID, replicaID, []uint64{replicaID})
+	}
+	err := host.ImportGroup(source, protocol.ControlGroupID, replicaID, unixSeconds)
+	if err != nil {
+		return err
+	}
+	return host.RewriteImportedRows(func(db *pebble.DB) error {
+		return control.RecoverArchive(db, recoveredMap, r.hasSeal)
+	})
 }

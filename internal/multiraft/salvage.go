@@ -94,6 +94,15 @@ func (h *Host) ImportGroup(source *OfflineStore, groupID uint32, replicaID, unix
 	return h.BootstrapGroup(groupID, replicaID, voters)
 }
 
+// RewriteImportedRows runs rewrite and makes its changes durable. The host must be reopened before it is started.
+func (h *Host) RewriteImportedRows(rewrite func(*pebble.DB) error) error {
+	err := rewrite(h.db)
+	if err != nil {
+		return err
+	}
+	return h.flushDatabase()
+}
+
 // computeImportIndex returns an index above those of every lost continuation of a log. Two imports of one copy
 // differ only in their time, so the index follows the clock, unless lastIndex shows that the clock is behind.
 func computeImportIndex(lastIndex, unixSeconds uint64) uint64 {

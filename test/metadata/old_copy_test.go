@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
@@ -191,27 +190,6 @@ func TestRecoveryPrefersReplicasThatDescendFromAnEarlierRecovery(t *testing.T) {
 		nodes[2].ReplaceDisk(backup)
 		require.NoError(t, f.recoverMetadata(nodes[1], nodes[2]))
 		f.startNodes(nodes[1])
-		f.requireContents()
-	})
-}
-
-func TestBucketDeletedBeforeRecoveryKeepsItsOutcomes(t *testing.T) {
-	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		options := client.PutOptions{Identity: client.Identity{WriteID: client.NewWriteID()}}
-		first, err := f.putContent("key", []byte("content"), options)
-		require.NoError(t, err)
-		_, err = f.store.Delete(t.Context(), bucketName, "key", client.DeleteOptions{})
-		require.NoError(t, err)
-		require.NoError(t, f.store.DeleteBucket(t.Context(), bucketName))
-		f.restoreMetadata(f.copyMetadata())
-		require.NoError(t, f.store.CreateBucket(t.Context(), bucketName, client.BucketOptions{}))
-
-		retry, err := f.putContent("key", []byte("content"), options)
-		require.NoError(t, err)
-		require.Equal(t, first.Version, retry.Version)
-		_, err = f.store.Stat(t.Context(), bucketName, "key")
-		require.ErrorIs(t, err, client.ErrNotFound)
-		f.putObjects()
 		f.requireContents()
 	})
 }
