@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
@@ -57,6 +58,8 @@ type Agent struct {
 	workers   sync.WaitGroup
 	witness   witness
 	heartbeat atomic.Pointer[heartbeatSource]
+	// clockPolls holds the poll of the peers' clocks that is in progress.
+	clockPolls singleflight.Group
 	// loggedSysctls is the set of recommendations that have been logged.
 	loggedSysctls sync.Map
 	// registeredAddress is nil until Register has succeeded.
@@ -98,6 +101,7 @@ func Open(options Options) (*Agent, error) {
 
 func (a *Agent) handleGetWitness(_ context.Context, _ *rpc.Call, request *protocol.GetWitnessRequest) (rpc.Message, error) {
 	response := &protocol.GetWitnessResponse{Count: a.witness.getCount(request.StoreId), NodeName: a.options.NodeName}
+	response.ClockUnixMs = a.options.Clock.readMachineClock().UnixMilli()
 	if view := a.options.Router.View(); request.KnownEpoch > 0 && view.Epoch() > request.KnownEpoch {
 		response.Changes = view.Delta(request.KnownEpoch)
 	}

@@ -28,7 +28,7 @@ func TestClockFollowsClusterTime(t *testing.T) {
 		requireReading(machineSkew, true)
 
 		machineSkew = -time.Hour
-		time.Sleep(confirmationLifetime)
+		time.Sleep(sampleLifetime)
 		requireReading(0, false)
 	})
 }

@@ -102,7 +102,7 @@ func (s *Service) getMap(ctx context.Context, call *rpc.Call, request *protocol.
 	if err != nil {
 		return nil, err
 	}
-	s.addClusterTime(reply, call)
+	s.addClusterTime(reply, call, request.KnownEpoch)
 	return reply, nil
 }
 
@@ -111,17 +111,21 @@ func (s *Service) watchMap(ctx context.Context, call *rpc.Call, request *protoco
 	if err != nil {
 		return nil, err
 	}
-	s.addClusterTime(reply, call)
+	s.addClusterTime(reply, call, request.KnownEpoch)
 	return reply, nil
 }
 
-// addClusterTime skips nodes, which get the time from their heartbeats.
-func (s *Service) addClusterTime(reply *mapMessage, call *rpc.Call) {
-	if (s.options.ReadConfirmedTime == nil) || (call.KeyID() == protocol.NodeKeyID) {
+// addClusterTime skips nodes, which get the time from their heartbeats. A client issues IDs as soon as it has a map,
+// so its first one waits for the time. The client meanwhile asks other servers.
+func (s *Service) addClusterTime(reply *mapMessage, call *rpc.Call, knownEpoch uint64) {
+	if (s.options.ReadRecentTime == nil) || (call.KeyID() == protocol.NodeKeyID) {
 		return
 	}
-	now, isConfirmed := s.options.ReadConfirmedTime()
-	if isConfirmed {
+	if knownEpoch == 0 {
+		s.options.RefreshExpiredClock()
+	}
+	now, isRecent := s.options.ReadRecentTime()
+	if isRecent {
 		reply.ClusterUnixMs = now.UnixMilli()
 	}
 }

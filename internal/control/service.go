@@ -30,10 +30,12 @@ type Options struct {
 	// GetStateMachine returns nil while this server hosts no replica of the control group.
 	GetStateMachine func() *StateMachine
 	WallClock       func() time.Time
-	// ReadConfirmedTime, which may be nil, supplies the time that clients receive with the map.
-	ReadConfirmedTime func() (now time.Time, isConfirmed bool)
-	Logger            *slog.Logger
-	Registerer        prometheus.Registerer
+	// ReadRecentTime, which may be nil, supplies the time that clients receive with the map.
+	ReadRecentTime func() (now time.Time, isRecent bool)
+	// RefreshExpiredClock is required with ReadRecentTime. It blocks for one attempt to make that succeed.
+	RefreshExpiredClock func()
+	Logger              *slog.Logger
+	Registerer          prometheus.Registerer
 }
 
 // Service runs on every metadata server. It serves WATCH_MAP and, while the server leads the control group, all other control methods.

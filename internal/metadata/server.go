@@ -161,8 +161,8 @@ func (s *Server) run() error {
 	host.Start(nodeID)
 	controlService := control.Start(control.Options{
 		Host: host, Router: s.options.Router, Server: s.options.Server, GetStateMachine: s.controlMachine.Load,
-		ReadConfirmedTime: s.options.Clock.ReadConfirmedTime,
-		WallClock:         s.options.Clock.ReadTime, Logger: s.options.Logger, Registerer: s.options.Registerer,
+		ReadRecentTime: s.options.Clock.ReadRecentTime, RefreshExpiredClock: s.options.Agent.RefreshExpiredClock,
+		WallClock: s.options.Clock.ReadTime, Logger: s.options.Logger, Registerer: s.options.Registerer,
 	})
 	defer controlService.Close()
 	s.repair = repair.Start(repair.Options{

@@ -1709,7 +1709,9 @@ type GetWitnessResponse struct {
 	Count   uint64      `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	Changes *ClusterMap `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"`
 	// The answering node, which may have taken over another node's address. Empty at revision 0.
-	NodeName      string `protobuf:"bytes,3,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	NodeName string `protobuf:"bytes,3,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	// The wall clock of the node's machine. 0 at revision 0.
+	ClockUnixMs   int64 `protobuf:"varint,4,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1763,6 +1765,13 @@ func (x *GetWitnessResponse) GetNodeName() string {
 		return x.NodeName
 	}
 	return ""
+}
+
+func (x *GetWitnessResponse) GetClockUnixMs() int64 {
+	if x != nil {
+		return x.ClockUnixMs
+	}
+	return 0
 }
 
 var File_control_proto protoreflect.FileDescriptor
@@ -1909,11 +1918,12 @@ const file_control_proto_rawDesc = "" +
 	"\x11GetWitnessRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
-	"knownEpoch\"v\n" +
+	"knownEpoch\"\x9a\x01\n" +
 	"\x12GetWitnessResponse\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12-\n" +
 	"\achanges\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\achanges\x12\x1b\n" +
-	"\tnode_name\x18\x03 \x01(\tR\bnodeNameB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\tnode_name\x18\x03 \x01(\tR\bnodeName\x12\"\n" +
+	"\rclock_unix_ms\x18\x04 \x01(\x03R\vclockUnixMsB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once

@@ -601,6 +601,7 @@ func (m *GetWitnessResponse) CloneVT() *GetWitnessResponse {
 	r.Count = m.Count
 	r.Changes = m.Changes.CloneVT()
 	r.NodeName = m.NodeName
+	r.ClockUnixMs = m.ClockUnixMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1479,6 +1480,9 @@ func (this *GetWitnessResponse) EqualVT(that *GetWitnessResponse) bool {
 		return false
 	}
 	if this.NodeName != that.NodeName {
+		return false
+	}
+	if this.ClockUnixMs != that.ClockUnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3055,6 +3059,11 @@ func (m *GetWitnessResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockUnixMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.NodeName) > 0 {
 		i -= len(m.NodeName)
 		copy(dAtA[i:], m.NodeName)
@@ -3698,6 +3707,9 @@ func (m *GetWitnessResponse) SizeVT() (n int) {
 	l = len(m.NodeName)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClockUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7530,6 +7542,25 @@ func (m *GetWitnessResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NodeName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockUnixMs", wireType)
+			}
+			m.ClockUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package metadata_test
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,24 +10,49 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/simcluster"
 )
 
+// restartClient replaces the client with one whose clock is ahead by getOffset.
+func (f *fixture) restartClient(getOffset func() time.Duration) {
+	clientConfig := f.NewClientConfig("instrument")
+	clientConfig.WallClock = func() time.Time { return time.Now().Add(getOffset()) }
+	require.NoError(f.t, f.store.Close())
+	store, err := client.New(clientConfig)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { store.Close() })
+	f.store = store
+}
+
+func (f *fixture) requirePutWithTrueTime() {
+	f.t.Helper()
+	startTime := time.Now()
+	info := f.putObject("dated", stripedSize)
+	issuedAt := time.UnixMilli(int64(binary.BigEndian.Uint64(info.WriteID[:]) >> 16))
+	require.WithinRange(f.t, issuedAt, startTime.Add(-time.Second), time.Now().Add(time.Second))
+}
+
+// requireTrueTimeInNewClients starts several clients for each clock offset, since each asks a random server.
+func (f *fixture) requireTrueTimeInNewClients() {
+	f.t.Helper()
+	for range 5 {
+		for _, offset := range []time.Duration{72 * time.Hour, -72 * time.Hour, 0} {
+			f.restartClient(func() time.Duration { return offset })
+			f.requirePutWithTrueTime()
+		}
+	}
+}
+
 func TestClientWithWrongClockUsesClusterTime(t *testing.T) {
-	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+	runSimulation(t, nil, func(_ *testing.T, f *fixture) {
 		const year = 365 * 24 * time.Hour
 		time.Sleep(10 * time.Second)
 		for _, initialOffset := range []time.Duration{2 * time.Hour, year, -year} {
 			var offset atomic.Int64
 			offset.Store(int64(initialOffset))
-			clientConfig := f.NewClientConfig("instrument")
-			clientConfig.WallClock = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
-			require.NoError(t, f.store.Close())
-			store, err := client.New(clientConfig)
-			require.NoError(t, err)
-			t.Cleanup(func() { store.Close() })
-			f.store = store
-			info := f.putObject("first", stripedSize)
-			require.InDelta(t, time.Now().UnixMilli(), binary.BigEndian.Uint64(info.WriteID[:])>>16, 1000)
+			f.restartClient(func() time.Duration { return time.Duration(offset.Load()) })
+			f.requirePutWithTrueTime()
 			offset.Store(0)
 			f.putObject("after-correction", stripedSize)
 			offset.Store(int64(-initialOffset))
@@ -34,5 +60,46 @@ func TestClientWithWrongClockUsesClusterTime(t *testing.T) {
 			f.putObject("after-jump", stripedSize)
 			f.requireContents()
 		}
+	})
+}
+
+func TestClientGetsClusterTimeWhileControlGroupIsDown(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		options.MetadataCount = 6
+		options.Settings.ShardCount = 1
+	}
+	runSimulation(t, configure, func(_ *testing.T, f *fixture) {
+		time.Sleep(30 * time.Second)
+		view := f.refreshView()
+		for _, replica := range view.Group(protocol.ControlGroupID).Replicas {
+			f.GetNode(view.Node(replica.NodeID()).Name).PowerOff()
+		}
+		time.Sleep(time.Minute)
+		f.requireTrueTimeInNewClients()
+
+		// No server of the restarted cluster has ever had a reply to a heartbeat.
+		survivors := slices.DeleteFunc(f.ListNodes(""), func(node *simcluster.Node) bool {
+			return node.GetRunning() == nil
+		})
+		shardLeader := f.GetNode(view.Node(view.Group(0).PreferredLeaderNodeId).Name)
+		for _, skewed := range []*simcluster.Node{shardLeader, f.GetNode("storage-1")} {
+			for _, offset := range []time.Duration{48 * time.Hour, -48 * time.Hour} {
+				powerOffNodes(survivors)
+				skewed.SetClockOffset(offset)
+				f.startNodes(survivors...)
+				f.requireTrueTimeInNewClients()
+				time.Sleep(15 * time.Second)
+				f.requireTrueTimeInNewClients()
+			}
+			skewed.SetClockOffset(0)
+		}
+
+		var offset atomic.Int64
+		f.restartClient(func() time.Duration { return time.Duration(offset.Load()) })
+		f.requireContents()
+		time.Sleep(time.Minute)
+		offset.Store(int64(-72 * time.Hour))
+		time.Sleep(5 * time.Second)
+		f.requirePutWithTrueTime()
 	})
 }
