@@ -60,6 +60,9 @@ func TestBucketDeletedBeforeRecoveryKeepsItsOutcomes(t *testing.T) {
 }
 
 func TestPrunedBucketKeepsItsOutcomesAcrossRecoveries(t *testing.T) {
+	if testing.Short() {
+		t.Skip("deletes over 4,096 buckets")
+	}
 	configure := func(options *simcluster.Options) {
 		options.MetadataCount = 1
 		options.StorageCount = 2
