@@ -97,6 +97,19 @@ func (c *Client) proposeWrite(ctx context.Context, operation string, t target, w
 	return Outcome{}, &Error{Operation: operation, Bucket: t.bucket, Key: t.key, WriteID: outcome.WriteID, CurrentVersion: outcome.PreviousVersion, Err: err}
 }
 
+// useWrite is useKey for one write. It encodes identity once, after the map has supplied the cluster's time.
+func (c *Client) useWrite(
+	ctx context.Context, operation, bucket, key string, identity Identity, use func(target, *protocol.Write) error,
+) error {
+	var write *protocol.Write
+	return c.useKey(ctx, operation, bucket, key, func(t target) error {
+		if write == nil {
+			write = c.newWrite(identity)
+		}
+		return use(t, write)
+	})
+}
+
 // DeleteOptions are the options of Delete.
 type DeleteOptions struct {
 	Identity
@@ -109,8 +122,7 @@ func (c *Client) Delete(ctx context.Context, bucket, key string, options DeleteO
 	if err := options.validate(); err != nil {
 		return Outcome{}, wrapError("delete", bucket, key, err)
 	}
-	write := c.newWrite(options.Identity)
-	err = c.useKey(ctx, "delete", bucket, key, func(t target) error {
+	err = c.useWrite(ctx, "delete", bucket, key, options.Identity, func(t target, write *protocol.Write) error {
 		operation := &protocol.Command_Delete{Delete: &protocol.Delete{Write: write, Condition: options.encode()}}
 		outcome, err = c.proposeWrite(ctx, "delete", t, write, &protocol.Command{Operation: operation})
 		return err
@@ -156,8 +168,7 @@ func (c *Client) fetchOutcome(ctx context.Context, operation, bucket, key string
 	if err != nil {
 		return Outcome{}, wrapError(operation, bucket, key, err)
 	}
-	write := c.newWrite(identity)
-	err = c.useKey(ctx, operation, bucket, key, func(t target) error {
+	err = c.useWrite(ctx, operation, bucket, key, identity, func(t target, write *protocol.Write) error {
 		recorded, err := fetch(t, write)
 		if err == nil {
 			outcome = newOutcome(write, recorded)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
@@ -101,5 +102,22 @@ func TestClientGetsClusterTimeWhileControlGroupIsDown(t *testing.T) {
 		offset.Store(int64(-72 * time.Hour))
 		time.Sleep(5 * time.Second)
 		f.requirePutWithTrueTime()
+	})
+}
+
+func TestFirstCallOfClientUsesClusterTime(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		for _, offset := range []time.Duration{72 * time.Hour, -72 * time.Hour} {
+			getOffset := func() time.Duration { return offset }
+			f.restartClient(getOffset)
+			_, err := f.store.Delete(t.Context(), bucketName, "key", client.DeleteOptions{})
+			assert.NoError(t, err, "clock offset %s", offset)
+
+			f.restartClient(getOffset)
+			identity := client.Identity{IdempotencyKey: offset.String()}
+			_, err = f.store.ResolveIdentity(t.Context(), bucketName, "key", identity)
+			assert.NoError(t, err, "clock offset %s", offset)
+		}
 	})
 }
