@@ -163,15 +163,3 @@ func (a *application) newResolveCommand() *cobra.Command {
 		}),
 	}
 }
-
-func (a *application) newWriteIDCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "write-id",
-		Short: "Generate an ID for --write-id",
-		Args:  cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			writeID := client.NewWriteID()
-			return a.printResult(map[string]any{"write_id": writeID}, "%s", writeID)
-		},
-	}
-}
