@@ -1,6 +1,10 @@
 package routing
 
-import "time"
+import (
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
 
 // clockTolerance is the skew up to which a client uses its machine's clock. It exceeds watchTimeout.
 const clockTolerance = 15 * time.Second
@@ -21,8 +25,14 @@ func (r *Router) ReadTime() time.Time {
 	return sample.clusterTime.Add(time.Since(sample.receivedAt))
 }
 
-// recordClusterTime keeps no sample for a correct clock, because the monotonic clock stops during a suspension.
-func (r *Router) recordClusterTime(clusterTime time.Time) {
+// recordClusterTime takes the reply to a request that was sent at sentAt or later. It must precede Install, which
+// lets waiting calls issue IDs. It ignores a reply that a pause of this process has delayed.
+// It keeps no sample for a correct clock, because the monotonic clock stops during a suspension.
+func (r *Router) recordClusterTime(reply *protocol.ClusterMap, sentAt time.Time) {
+	if (reply.ClusterUnixMs == 0) || (time.Since(sentAt) > watchTimeout) {
+		return
+	}
+	clusterTime := time.UnixMilli(reply.ClusterUnixMs)
 	var sample *clockSample
 	if r.options.WallClock().Sub(clusterTime).Abs() > clockTolerance {
 		sample = &clockSample{clusterTime: clusterTime, receivedAt: time.Now()}

@@ -107,9 +107,11 @@ func (r *Router) fetchMap() error {
 	defer cancel()
 	delta := new(protocol.ClusterMap)
 	message := &protocol.GetMapRequest{KnownEpoch: r.view.Load().Epoch()}
+	sentAt := time.Now()
 	if err := r.CallGroup(ctx, protocol.ControlGroupID, rpc.Request{Method: protocol.Method_GET_MAP, Message: message, Response: delta}); err != nil {
 		return err
 	}
+	r.recordClusterTime(delta, sentAt)
 	r.Install(delta)
 	if r.view.Load() == nil {
 		return protocol.Errorf(protocol.Code_INTERNAL, "GET_MAP returned epoch %d and base_epoch %d, expected a complete map", delta.Epoch, delta.BaseEpoch)

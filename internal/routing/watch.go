@@ -84,6 +84,7 @@ func (r *Router) listWatchAddresses(view *clustermap.View, lastAddress string) [
 // pollMap long-polls one server after another until one answers, and returns its address.
 // An unresponsive server's request stays open.
 func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, error) {
+	startTime := time.Now()
 	addresses := r.listWatchAddresses(view, lastAddress)
 	ctx, cancel := context.WithTimeout(r.ctx, watchTimeout)
 	defer cancel()
@@ -96,7 +97,7 @@ func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, err
 	var refusals []error
 	for nextIndex, isHedgeDue := 0, false; ; {
 		for _, ended := range tries.takeEnded() {
-			err := r.installAnswer(ended)
+			err := r.installAnswer(ended, startTime)
 			if err == nil {
 				return ended.address, nil
 			}
@@ -134,11 +135,12 @@ func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, err
 	}
 }
 
-func (r *Router) installAnswer(ended try) error {
+func (r *Router) installAnswer(ended try, sentAt time.Time) error {
 	delta := new(protocol.ClusterMap)
 	if err := ended.decodeResult(delta); err != nil {
 		return err
 	}
+	r.recordClusterTime(delta, sentAt)
 	r.Install(delta)
 	if r.view.Load() == nil {
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "metadata server %s has no cluster map yet", ended.address)
