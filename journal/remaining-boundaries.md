@@ -16,6 +16,25 @@ ID and polls every 3 s, so this adds no request. The other options were rejected
 
 So the sample replaces only a clock that it shows to be wrong.
 
+A second review found two gaps. A delete issued its ID before the first map (`TestFirstCallOfClientUsesClusterTime`), and a
+client that resumed after a pause trusted the reply that had waited in its socket.
+
+## The time while the control group is down
+
+`TestClientGetsClusterTimeWhileControlGroupIsDown`. Servers stopped sending the time 10 s after their last heartbeat reply.
+
+| Option | Verdict |
+|---|---|
+| send the last time, carried forward | a server that was suspended would mislead clients with correct clocks |
+| clients poll several servers | more connections for every command |
+| servers keep polling their peers | built: five small requests per metadata server and gateway every 5 s, only without heartbeat replies |
+
+Only a process's first poll confirms the time for shards, so five machines never move a horizon.
+
+The poll itself had three faults (`TestPollUsesTimeOfMajority`). A server that had taken over another's address agreed with
+itself. Two wrong clocks won by answering first. With five or more metadata servers, no storage server was asked, however many of
+the five were down.
+
 ## Metadata servers that change address together
 
 `TestMetadataServersChangeAddressesAtOnce`. Raft took addresses only from the map, which only a quorum can change. Each
@@ -25,7 +44,11 @@ batch names its receiver. A server that was not restarted has the old list, so t
 ## Buckets deleted before a recovery
 
 `TestBucketDeletedBeforeRecoveryKeepsItsOutcomes`. If every recovered shard holds the deletion's seal, the state equals that
-without a recovery, and the name keeps its ID. The control group's archived tombstones are still not copied.
+without a recovery, and the name keeps its ID.
+`TestPrunedBucketKeepsItsOutcomesAcrossRecoveries`. The archived tombstones are the only control rows outside the map, and were
+dropped. Copying the rows is not enough, since those of recent entries may exist only in the log. So the newest control replica
+is imported like a shard, and everything but its archive is then deleted. Putting the archive into the recovered map was
+rejected: the map has a size limit.
 
 ## Witnessed sync counts
 
