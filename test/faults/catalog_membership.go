@@ -52,6 +52,10 @@ func (f *fault) planServerChange(role string, minCount int) (change func() error
 	}
 	if !isJoin || isReplacement {
 		drained = pickElement(f.random, filterLargestRacks(inService)...)
+		if slices.Contains(f.targets, drained) {
+			// This fault loses that server. A second draw makes it likely that the leaving replicas survive.
+			drained = pickElement(f.random, filterLargestRacks(inService)...)
+		}
 		drained.isDraining = true
 		f.targets = append(f.targets, drained)
 	}
@@ -116,7 +120,7 @@ func (f *fault) planReplicaMoves(losesServer bool) {
 	lossStepName := pickElement(f.random, weightedStepNames...)
 	var outageStepName string
 	shardInterval := drawLogUniform(f.random, 100*time.Millisecond, time.Second)
-	if lost != nil && f.random.IntN(4) > 0 {
+	if lost != nil && f.random.IntN(8) > 0 {
 		// Without earlier outages, all moving groups are at that step when the server is lost.
 		outageStepName = lossStepName
 		shardInterval /= 10 // The fault is short, so it can afford a write during each step.
@@ -144,8 +148,9 @@ func (f *fault) planReplicaMoves(losesServer bool) {
 // addStepOutages aims outages at the steps of one name, or at all for "". It may also
 // delay the links and make them deliver in bursts, so that other messages fall between and on the phases of a step.
 func (f *fault) addStepOutages(stepName string) error {
-	probability := pickElement(f.random, 0.5, 0.65, 0.8)
-	isLinkWide := f.random.IntN(4) == 0
+	probability := pickElement(f.random, 0.5, 2.0/3, 2.0/3, 0.8)
+	// The first link-wide outage at stepName would keep the other groups from reaching that step.
+	isLinkWide := (f.random.IntN(4) == 0) && (stepName == "")
 	hasDelays := stepName != "" || f.random.IntN(4) == 0
 	servers := f.listHosts(config.RoleMetadata)
 	for _, receiver := range servers {
@@ -182,7 +187,8 @@ func (f *fault) loseServerAtStep(lost *host, stepName string) error {
 	if waitForStep(leaders, stepName, timeout) {
 		f.countAction("server lost at step " + stepName)
 	}
-	time.Sleep(drawLogUniform(f.random, 500*time.Millisecond, 2*time.Second))
+	// The other groups reach the step meanwhile, a few snapshots at a time. Their first outages end after 3 s.
+	time.Sleep(drawLogUniform(f.random, 1500*time.Millisecond, 3*time.Second))
 	f.logger.Info("lose server", "node", lost.Name)
 	return f.loseServers([]*host{lost})
 }

@@ -102,3 +102,20 @@ func TestStepOutageSkipsOtherSteps(t *testing.T) {
 	received, _ := sendBatches(t, BatchRule{StepOutageProbability: 1, OutageStepName: StepEnterJoint})
 	require.Len(t, received[changingGroupID], sentBatchCount)
 }
+
+func TestStepOutagesSpareOneRandomPeer(t *testing.T) {
+	sparedCounts := map[int]int{}
+	for range 1000 {
+		draw := newStepDraw(step{name: StepLeaveJoint}, BatchRule{})
+		var sparedIndexes []int
+		for peerIndex := range movePeerCount {
+			isSelected := draw.selectNextPeer(2.0 / 3)
+			if !isSelected {
+				sparedIndexes = append(sparedIndexes, peerIndex)
+			}
+		}
+		require.Len(t, sparedIndexes, 1)
+		sparedCounts[sparedIndexes[0]]++
+	}
+	require.Len(t, sparedCounts, movePeerCount)
+}

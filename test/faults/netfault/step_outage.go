@@ -9,12 +9,17 @@ import (
 )
 
 const (
-	// A brief outage ends before any election timeout. A long one outlasts most of them.
-	minBriefOutage = 50 * time.Millisecond
-	maxBriefOutage = 150 * time.Millisecond
-	minLongOutage  = 3 * time.Second
+	// A brief outage covers the next steps, and mostly ends before the leader's next heartbeat, which then
+	// causes their retransmission in one append. A long outage outlasts most election timeouts.
+	minBriefOutage        = 5 * time.Millisecond
+	maxBriefDoublingCount = 5
+	maxBriefOutage        = minBriefOutage << maxBriefDoublingCount
+	minLongOutage         = 3 * time.Second
 	// MaxStepOutage bounds an outage that a step of a configuration change starts.
 	MaxStepOutage = 6 * time.Second
+
+	// movePeerCount is the number of the leader's peers while one of three replicas moves.
+	movePeerCount = 3
 
 	// allGroups is the group ID of a link-wide outage.
 	allGroups = math.MaxUint64
@@ -34,15 +39,60 @@ const (
 	phaseAfterCommit
 )
 
-func drawDuration(rule BatchRule) time.Duration {
-	if rule.OutageStepName == "" && rand.IntN(2) == 0 {
-		return minBriefOutage + rand.N(maxBriefOutage-minBriefOutage)
+// stepDraw holds the random values that the outages of one step share.
+type stepDraw struct {
+	step
+	duration       time.Duration
+	partitionPhase phase
+	// quantile is uniform in [0, 1). It advances for each peer.
+	quantile float64
+}
+
+func newStepDraw(sent step, rule BatchRule) *stepDraw {
+	return &stepDraw{
+		step:           sent,
+		duration:       drawDuration(sent.name, rule),
+		partitionPhase: []phase{phaseBeforeEntry, phaseAfterEntry}[rand.IntN(2)],
+		quantile:       rand.Float64(),
+	}
+}
+
+// selectNextPeer returns true with the given probability. It samples systematically, so at 2/3 the leader keeps
+// exactly one of movePeerCount peers. Whether the two are a quorum then depends on the configuration.
+func (d *stepDraw) selectNextPeer(probability float64) bool {
+	d.quantile = math.Mod(d.quantile+1.0/movePeerCount, 1)
+	return d.quantile < probability
+}
+
+func drawDuration(stepName string, rule BatchRule) time.Duration {
+	// Mostly, peers lag from the earlier steps when a long outage meets the last change of the quorum.
+	briefProbability := 0.75
+	if stepName == StepLeaveJoint {
+		briefProbability = 0.25
+	}
+	if (rule.OutageStepName == "") && (rand.Float64() < briefProbability) {
+		return minBriefOutage << rand.IntN(maxBriefDoublingCount+1)
 	}
 	return minLongOutage + rand.N(MaxStepOutage-minLongOutage)
 }
 
-// drawOutage returns a random outage for a step whose outages normally last for duration.
-func drawOutage(stepIndex uint64, duration time.Duration, rule BatchRule) outage {
+// getOutageProbability returns the chance that a step of stepName starts an outage of one link.
+func (r BatchRule) getOutageProbability(stepName string) float64 {
+	switch {
+	case stepName == r.OutageStepName:
+		return r.StepOutageProbability
+	case r.OutageStepName != "":
+		return 0
+	case (stepName == StepEnterJoint) || (stepName == StepLeaveJoint):
+		return r.StepOutageProbability
+	}
+	// An outage at another step may cover the steps that change the quorum, and preempt their own outages.
+	return r.StepOutageProbability / 4
+}
+
+// drawOutage returns a random outage of one peer.
+func (d *stepDraw) drawOutage(rule BatchRule) outage {
+	duration := d.duration
 	kinds := []outage{
 		{phase: phaseBeforeEntry},
 		{phase: phaseAfterEntry},
@@ -54,19 +104,19 @@ func drawOutage(stepIndex uint64, duration time.Duration, rule BatchRule) outage
 	switch {
 	case rand.IntN(8) == 0:
 		// Every combination of kinds and durations is possible.
-		duration = drawDuration(rule)
+		duration = drawDuration(d.name, rule)
 	case duration <= maxBriefOutage:
 		// The peer lags, and then receives several steps at once.
 		kinds = kinds[:1]
 	case rule.OutageStepName == "":
 		// A partition forms while the step is replicated, and the leader continues.
-		kinds = kinds[:2]
+		kinds = []outage{{phase: d.partitionPhase}}
 	default:
 		// The peers are left with different logs and commit indexes, for the loss of their leader.
 		kinds = kinds[:4]
 	}
 	drawn := kinds[rand.IntN(len(kinds))]
-	drawn.stepIndex = stepIndex
+	drawn.stepIndex = d.index
 	drawn.duration = duration
 	return drawn
 }
@@ -106,8 +156,8 @@ type stepOutages struct {
 	onStep func(name string)
 
 	mutex sync.Mutex
-	// lastSteps holds the index and the outage duration of each group's newest step.
-	lastSteps map[uint64]outage
+	// lastSteps holds the draw of each group's newest step.
+	lastSteps map[uint64]*stepDraw
 	// drawnIndexes holds the newest step for which a link has had its draw.
 	drawnIndexes map[groupLink]uint64
 	pending      map[groupLink][]outage
@@ -117,7 +167,7 @@ type stepOutages struct {
 func newStepOutages(onStep func(name string)) *stepOutages {
 	return &stepOutages{
 		onStep:       onStep,
-		lastSteps:    map[uint64]outage{},
+		lastSteps:    map[uint64]*stepDraw{},
 		drawnIndexes: map[groupLink]uint64{},
 		pending:      map[groupLink][]outage{},
 		started:      map[groupLink]outage{},
@@ -147,18 +197,22 @@ func (s *stepOutages) filterBatch(address string, batch []byte, rule BatchRule) 
 
 // drawOutageLocked has no effect if the step has been sent on link before.
 func (s *stepOutages) drawOutageLocked(link groupLink, sent step, rule BatchRule) {
-	if sent.index > s.lastSteps[link.groupID].stepIndex {
-		s.lastSteps[link.groupID] = outage{stepIndex: sent.index, duration: drawDuration(rule)}
+	draw := s.lastSteps[link.groupID]
+	if (draw == nil) || (sent.index > draw.index) {
+		draw = newStepDraw(sent, rule)
+		s.lastSteps[link.groupID] = draw
 		s.onStep(sent.name)
 	}
 	if sent.index <= s.drawnIndexes[link] {
 		return
 	}
 	s.drawnIndexes[link] = sent.index
-	isAimedAt := rule.OutageStepName == "" || rule.OutageStepName == sent.name
-	if isAimedAt && rand.Float64() < rule.StepOutageProbability {
-		drawn := drawOutage(sent.index, s.lastSteps[link.groupID].duration, rule)
-		s.pending[link] = append(s.pending[link], drawn)
+	if sent.index < draw.index {
+		draw = newStepDraw(sent, rule) // The other peers are past this step.
+	}
+	isSelected := draw.selectNextPeer(rule.getOutageProbability(sent.name))
+	if isSelected {
+		s.pending[link] = append(s.pending[link], draw.drawOutage(rule))
 	}
 }
 
