@@ -13,7 +13,7 @@ const surgeLeadTime = 700 * time.Millisecond
 
 // planHotKey injects a failure while lookups follow routes and fragments come from caches.
 func (f *fault) planHotKey() {
-	switch f.random.IntN(5) {
+	switch f.random.IntN(6) {
 	case 0:
 		f.planStop(f.pickTargets(diskRoles...), (*host).stopServer)
 	case 1:
@@ -22,10 +22,22 @@ func (f *fault) planHotKey() {
 		f.planPartition(f.random.IntN(2) == 0)
 	case 3:
 		f.planDelay()
+	case 4:
+		f.planDelayedReplies()
 	default:
 		f.planLeaderIsolation()
 	}
 	f.addSurge(4000, 2500*time.Millisecond)
+}
+
+// planDelayedReplies delays the replies between metadata servers, but neither their Raft batches nor the replies to
+// clients. So a write can complete while the result of an earlier forwarded lookup is in transit.
+func (f *fault) planDelayedReplies() {
+	interval := drawLogUniform(f.random, 20*time.Millisecond, 500*time.Millisecond)
+	f.inject = func() error {
+		servers := f.listHosts(config.RoleMetadata)
+		return f.addLinkRules(servers, servers, func(rule *netfault.Rule) { rule.ReceiveInterval = interval })
+	}
 }
 
 // planOverload slows the clients' requests during a surge, so that a client queues and then refuses calls.

@@ -42,12 +42,31 @@ func (c *connection) Read(data []byte) (int, error) {
 	if !isOpen {
 		return 0, net.ErrClosed
 	}
+	isOpen = c.waitForReceiveWindow(rule.ReceiveInterval)
+	if !isOpen {
+		return 0, net.ErrClosed
+	}
 	if rule.LossProbability > 0 && rand.Float64() < rule.LossProbability {
 		c.Close()
 		return 0, syscall.ECONNRESET
 	}
 	c.duplicator.observeReceived(data[:count])
 	return count, err
+}
+
+// waitForReceiveWindow implements Rule.ReceiveInterval. It returns false if the connection is closed meanwhile.
+func (c *connection) waitForReceiveWindow(interval time.Duration) (isOpen bool) {
+	now := time.Now()
+	elapsed := now.Sub(now.Truncate(interval)) // It is 0 for an interval of 0.
+	if elapsed <= interval/4 {
+		return true
+	}
+	select {
+	case <-time.After(interval - elapsed):
+		return true
+	case <-c.closed:
+		return false
+	}
 }
 
 func (c *connection) Write(data []byte) (int, error) {

@@ -20,6 +20,9 @@ type Rule struct {
 	SendDelay time.Duration `json:",omitempty"`
 	// SendInterval releases the sent bytes in bursts, at its multiples, so that several messages arrive at once.
 	SendInterval time.Duration `json:",omitempty"`
+	// ReceiveInterval passes the received bytes only in the first quarter of each such interval, so that a reply
+	// arrives long after its content was read.
+	ReceiveInterval time.Duration `json:",omitempty"`
 	// LossProbability is the chance that received bytes are dropped, which breaks the connection.
 	LossProbability float64 `json:",omitempty"`
 	// SendLossProbability is the same for sent bytes.

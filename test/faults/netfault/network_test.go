@@ -83,3 +83,27 @@ func TestRulesAffectCalls(t *testing.T) {
 		})
 	}
 }
+
+func TestReceiveIntervalDelaysOnlyTheReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		links := NewLinks(nil)
+		startTime := time.Now() // A multiple of the interval.
+		handledTimes := make(chan time.Time, 2)
+		pool := connectToServer(t, links, func(server *rpc.Server) {
+			rpc.HandleAsync(server, protocol.Method_LOOKUP, rpc.AccessKey, func(call *rpc.Call, _ *protocol.Empty) {
+				handledTimes <- time.Now()
+				call.Reply(nil)
+			})
+		})
+		links.SetRules(map[string]Rule{serverAddress: {ReceiveInterval: time.Second}})
+		requireReplyTime := func(callTime, expectedTime time.Time) {
+			time.Sleep(time.Until(callTime))
+			_, err := pool.Call(t.Context(), serverAddress, rpc.Request{Method: protocol.Method_LOOKUP})
+			require.NoError(t, err)
+			require.WithinDuration(t, callTime, <-handledTimes, 10*time.Millisecond)
+			require.WithinDuration(t, expectedTime, time.Now(), 10*time.Millisecond)
+		}
+		requireReplyTime(startTime, startTime)
+		requireReplyTime(startTime.Add(300*time.Millisecond), startTime.Add(time.Second))
+	})
+}

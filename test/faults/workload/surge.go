@@ -46,7 +46,8 @@ func (w *Workload) runSurgeCall(random *rand.Rand, caller *session, hotGroup *gr
 	ctx, cancel := context.WithTimeout(caller.ctx, longTimeout)
 	defer cancel()
 	target := caller.native
-	target.followsRoutes = true
+	// Servers that share a host publish no routes, so some lookups take random paths.
+	target.followsRoutes = random.IntN(4) > 0
 	putObject := func(k *key, minSize int64) {
 		size := minSize + random.Int64N(contendedSizeSpread)
 		operation := history.Operation{Kind: history.Put, WriteID: target.NewWriteID(), Size: size}
