@@ -19,6 +19,7 @@ sequence ends at the first one in doubt, and the deletion of their bucket fences
 **Finding the collector's limit.** It handled 4,096 fragments per shard, disk and 10 s, so failed conditions alone exceed 15 minutes
 only above 369,000 fragments on one disk. That is too much for one seed. The gauges showed the same defect after 30 s of backlog.
 With 16,384 puts that found it in 1 seed of 3, since the backlog of the other two was gone within the 30 s; 40,960 puts are used.
+Real processes need a lease of 1 min for it: with 20 s the rounds are so frequent that the limited collector keeps up.
 Under load `fsck` counts the writes in progress as orphans, so the comparison runs after the load, on an empty cluster.
 
 **The upgrade test.** A command line per call would give each call a new map and new connections. Instead one small `net/rpc` server

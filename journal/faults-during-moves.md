@@ -27,6 +27,20 @@ All rows are simulated runs of the code before the fixes, with only the named fa
 
 The stuck groups of the last row showed both known states: a removed replica with the longest log, and a learner with it.
 
+## Detection rates of the mutants
+
+Independent draws for each peer rarely gave the one partition that matters, in which the leader keeps exactly one peer. Each row adds to the
+previous one, and gives the runs that found the mutant. A run has ten rounds. The samples are small, and mostly omit the topologies with TLS or five replicas.
+
+| Design | Appends: simulated | on processes | Votes: simulated | on processes |
+|---|---|---|---|---|
+| as above | 0 of 9 | | 4 of 12 | 0 of 15 |
+| the loss 1.5 to 3 s after the step, 48 shards for votes, rarer outages at steps that keep the quorum, brief outages that drop one message | 1 of 6 | 1 of 4 | 3 of 6 | 2 of 4 |
+| brief outages of 5 to 160 ms | 1 of 6 | | | |
+| peers sampled systematically, one phase for a partition, long outages mostly at the leave-joint step; before a loss, no link-wide outage and mostly another server drained | 3 of 5 | 1 of 3 | 2 of 5 | 3 of 3 |
+
+After a detection, the final checks waited 150 s for a stuck shard, and a simulation with diverged replicas ran for minutes. `--stop-after` skips them.
+
 ## Wrong guesses
 
 - Bursts alone found nothing, probably because the acknowledgements of a write and of the step then arrive together, so that no write
@@ -35,3 +49,5 @@ The stuck groups of the last row showed both known states: a removed replica wit
 - The timeouts looked like a hang of the simulator. They followed the election of a leader with an outdated configuration: the replicas
   then retransmit without a pause, and a simulated second took seconds of CPU. Metadata links now carry 10 MiB/s.
 - Removing only the commit index from appends was not found in 6 simulated seeds, since votes now spread that index too. The mutant removes both.
+- Dropping only the append with the joint entry should have made the leader send both entries at once. It does, but with the exact commit
+  index: a leader lets that index lag only after its next heartbeat, 100 ms later. The outage must also cover the next append.

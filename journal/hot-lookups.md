@@ -76,3 +76,7 @@ Servers on one host get no routes. `cpstore dev` on an idle 32-core machine, tmp
   when a new leader is announced.
 - `isolate-leader` did not find the mutant that accepts any attestation, since it delays forwarded lookups as much as the Raft
   messages that depose the leader. `depose-leader` drops only the latter.
+- Twelve runs with `delay` missed the mutant in which a lookup joins a batch in flight. That fault delays only requests, so the leader
+  read the row after the lookup had joined. `hot-key` now also delays the replies between metadata servers. That alone found the mutant in
+  1 of 3 simulated runs and in 0 of 2 on real processes, whose servers share a host and so publish no routes. With random paths for a
+  quarter of a surge's lookups, it was 2 of 3 and 3 of 3.

@@ -24,6 +24,7 @@ var (
 	faultDuration   = flag.Duration("duration", 11*time.Minute, "simulated time under faults")
 	shardCount      = flag.Uint("shards", 0, "number of shards; by default that of the seed's topology")
 	faultKinds      = flag.String("faults", "", "comma-separated kinds of fault; all by default")
+	stopPromises    = flag.String("stop-after", "", "comma-separated promises whose violation skips the final checks")
 	outputDirectory = flag.String("output-dir", "", "directory for each simulated run's report, and the histories that have a violation")
 )
 
@@ -41,7 +42,8 @@ func TestMain(m *testing.M) {
 func newOptions(t *testing.T, seed uint64) Options {
 	return Options{
 		Seed: seed, ShardCount: uint32(*shardCount), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
-		FaultKinds: strings.FieldsFunc(*faultKinds, func(character rune) bool { return character == ',' }),
+		FaultKinds:   strings.FieldsFunc(*faultKinds, func(character rune) bool { return character == ',' }),
+		StopPromises: strings.Split(*stopPromises, ","),
 	}
 }
 

@@ -28,6 +28,8 @@ type Options struct {
 	FaultKinds  []string
 	WorkerCount int
 	ThinkTime   time.Duration
+	// A violation of one of StopPromises during the faults skips the final checks, which are slow on a broken cluster.
+	StopPromises []string
 	// Directory receives the histories that have a violation.
 	Directory string
 	Logger    *slog.Logger
@@ -87,10 +89,15 @@ func runWithFaults(ctx context.Context, target cluster, options Options, maxShor
 	defer n.workload.Close()
 	time.Sleep(maxShortDuration / 2)
 	n.injectFaults(ctx, options.Duration)
+	skipsFinalChecks := false
 	for _, violation := range n.workload.GetReport().Violations {
 		n.logger.Error("the faults end early", "violation", violation)
+		skipsFinalChecks = skipsFinalChecks || slices.Contains(options.StopPromises, string(violation.Promise))
 	}
-	n.finishRun()
+	n.workload.Stop()
+	if !skipsFinalChecks {
+		n.finishRun()
+	}
 	for _, server := range slices.Concat(n.listServers(), n.removedHosts) {
 		for _, name := range server.machine.listSteps() {
 			n.countAction("step " + name + " under outages")
@@ -129,8 +136,8 @@ func (n *nemesis) startWorkload(options Options) (err error) {
 	return err
 }
 
+// finishRun makes the final checks. The workload must be stopped.
 func (n *nemesis) finishRun() {
-	n.workload.Stop()
 	waitForOrphans := n.watchOrphans()
 	n.superviseServers()
 	n.waitUntil(history.Progress, recoveryTimeout, n.prober.deleteKeys)

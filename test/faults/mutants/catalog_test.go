@@ -11,8 +11,8 @@ type mutant struct {
 	faultKinds string
 	// The flags of TestSimulatedCluster and of `cpfault local` follow the common ones, and override them.
 	simulatedFlags, processFlags []string
-	// maxSeedCount replaces defaultSeedCount for a mutant that only a share of the seeds finds.
-	maxSeedCount     int
+	// needsManySeeds marks a mutant that most seeds miss.
+	needsManySeeds   bool
 	expectedPromises []history.Promise
 	// substitutions also disable the assertions that restate the mechanism, so that the checks must find its absence.
 	substitutions []substitution
@@ -83,6 +83,26 @@ var mutants = []mutant{
 		substitutions:    []substitution{{"internal/metadata/lookup_call.go", "if !c.isProvisional {", "if true {"}},
 	},
 	{
+		name:             "closed-lookup-batch",
+		faultKinds:       "hot-key",
+		simulatedFlags:   []string{"-duration=0s"},
+		expectedPromises: []history.Promise{history.Linearizability},
+		// A lookup shares the result of an identical one in the batch that is in flight.
+		substitutions: []substitution{
+			{"internal/metadata/lookup_forwarding.go", "\tif f.openBatch == nil {\n", `
+				isIdentical := func(sent *protocol.ForwardedLookup) bool {
+					return sent.Request.EqualVT(request) && (sent.KeyId == call.KeyID())
+				}
+				if sent := f.awaitedBatch; (sent != nil) && slices.ContainsFunc(sent.lookups, isIdentical) {
+					index := slices.IndexFunc(sent.lookups, isIdentical)
+					sent.calls = append(sent.calls, forwardedCall{call, index, time.Now()})
+					return
+				}
+				if f.openBatch == nil {
+				`},
+		},
+	},
+	{
 		name:             "fragment-fsync",
 		faultKinds:       "total-power-loss",
 		simulatedFlags:   []string{"-duration=0s"},
@@ -142,8 +162,8 @@ var mutants = []mutant{
 		name:           "collector-capacity",
 		faultKinds:     "contention",
 		simulatedFlags: []string{"-duration=0s", "-shards=256"},
-		// With the usual lease of 2 s the collector would run 100 times as often as in production.
-		processFlags:     []string{"--duration=0s", "--shards=256", "--workers=4", "--lease=20s"},
+		// The collector runs 30 times per lease. With a lease of 20 s, even this one keeps up with one machine's load.
+		processFlags:     []string{"--duration=0s", "--shards=256", "--workers=2", "--lease=1m"},
 		expectedPromises: []history.Promise{history.Reclamation},
 		// As in v0.1.0, a failed condition queues no delete, and a round handles and counts an equal share of 2^20
 		// fragments for each shard.
@@ -171,8 +191,8 @@ var mutants = []mutant{
 		name:             "commit-index-in-appends",
 		faultKinds:       "replica-move",
 		simulatedFlags:   []string{"-duration=0s", "-shards=48"},
-		processFlags:     []string{"--duration=0s", "--shards=128", "--workers=2"},
-		maxSeedCount:     30,
+		processFlags:     []string{"--duration=0s", "--shards=64", "--workers=2"},
+		needsManySeeds:   true,
 		expectedPromises: []history.Promise{history.Durability, history.Linearizability},
 		substitutions: []substitution{
 			// Votes also spread the commit index. Without a lost server, their part protects only against this bug.
@@ -192,9 +212,9 @@ var mutants = []mutant{
 	{
 		name:             "commit-index-in-votes",
 		faultKinds:       "replica-move-loss",
-		simulatedFlags:   []string{"-duration=0s", "-shards=32"},
-		processFlags:     []string{"--duration=0s", "--shards=32", "--workers=4"},
-		maxSeedCount:     30,
+		simulatedFlags:   []string{"-duration=0s", "-shards=48"},
+		processFlags:     []string{"--duration=0s", "--shards=64", "--workers=2"},
+		needsManySeeds:   true,
 		expectedPromises: []history.Promise{history.Progress},
 		substitutions:    []substitution{ignoreCommitIndexInVotes},
 	},

@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,6 +25,7 @@ import (
 const (
 	moduleRoot       = "../../.."
 	defaultSeedCount = 6
+	maxSeedCount     = 30
 )
 
 var runsMutants = flag.Bool("mutants", false, "build and run the mutants, which takes minutes")
@@ -66,22 +69,92 @@ func (m mutant) buildExecutable(t *testing.T, packagePath string, verb ...string
 	return path
 }
 
-// requireViolation tries seeds until one run reports an expected violation.
+// seedRunner runs the harness once, and returns its report in JSON.
+type seedRunner func(t *testing.T, seed string) (report []byte)
+
+// detectViolation reports whether the run of seed has an expected violation.
 // A crash of the harness does not count, nor does a failed assertion, which is a violation of history.Contract.
-func (m mutant) requireViolation(t *testing.T, runSeed func(seed, directory string) (report []byte)) {
-	seedCount := cmp.Or(m.maxSeedCount, defaultSeedCount)
-	for seed := range seedCount {
-		var report faults.Report
-		require.NoError(t, json.Unmarshal(runSeed(fmt.Sprint(seed), t.TempDir()), &report), "seed %d wrote no report", seed)
-		for _, violation := range report.Violations {
-			if slices.Contains(m.expectedPromises, violation.Promise) {
-				t.Logf("seed %d, after %d calls and %d faults: %.300s", seed, report.CallCount, report.FaultCount, violation)
-				return
-			}
+func (m mutant) detectViolation(t *testing.T, seed int, runSeed seedRunner) bool {
+	var report faults.Report
+	require.NoError(t, json.Unmarshal(runSeed(t, fmt.Sprint(seed)), &report), "seed %d wrote no report", seed)
+	summary := fmt.Sprintf("after %d calls and %d faults", report.CallCount, report.FaultCount)
+	for _, violation := range report.Violations {
+		if slices.Contains(m.expectedPromises, violation.Promise) {
+			t.Logf("detected %s: %.300s", summary, violation)
+			return true
 		}
-		t.Logf("seed %d has only these violations: %.300s", seed, report.Violations[:min(len(report.Violations), 2)])
+	}
+	t.Logf("missed %s; other violations: %.300s", summary, report.Violations[:min(len(report.Violations), 2)])
+	return false
+}
+
+// requireViolation tries seeds, concurrentSeedCount at a time, until one run has an expected violation.
+func (m mutant) requireViolation(t *testing.T, concurrentSeedCount int, runSeed seedRunner) {
+	seedCount := defaultSeedCount
+	if m.needsManySeeds {
+		seedCount = maxSeedCount
+	}
+	var isDetected atomic.Bool
+	for firstSeed := 0; firstSeed < seedCount; firstSeed += concurrentSeedCount {
+		var runs sync.WaitGroup
+		for seed := firstSeed; seed < firstSeed+concurrentSeedCount; seed++ {
+			runs.Go(func() {
+				t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+					hasViolation := m.detectViolation(t, seed, runSeed)
+					isDetected.CompareAndSwap(false, hasViolation)
+				})
+			})
+		}
+		runs.Wait()
+		if isDetected.Load() || t.Failed() {
+			return
+		}
 	}
 	t.Errorf("%d seeds show no violation of %q", seedCount, m.expectedPromises)
+}
+
+func (m mutant) joinExpectedPromises() string {
+	var names []string
+	for _, promise := range m.expectedPromises {
+		names = append(names, string(promise))
+	}
+	return strings.Join(names, ",")
+}
+
+func (m mutant) testInSimulation(t *testing.T) {
+	t.Parallel()
+	executable := m.buildExecutable(t, "./test/faults", "test", "-c", "-vet=off")
+	m.requireViolation(t, 1, func(t *testing.T, seed string) []byte {
+		directory := t.TempDir()
+		flags := []string{
+			"-test.run=TestSimulatedCluster", "-test.cpu=1", "-test.timeout=10m",
+			"-first-seed", seed, "-seed-count=1", "-faults", m.faultKinds, "-output-dir", directory,
+			"-stop-after", m.joinExpectedPromises(),
+		}
+		output := testcluster.RunCommand(t, exec.Command(executable, append(flags, m.simulatedFlags...)...))
+		report, err := os.ReadFile(filepath.Join(directory, "simulated-"+seed, "report.json"))
+		require.NoError(t, err, "%.3000s", output.Stderr)
+		return report
+	})
+}
+
+func (m mutant) testOnProcesses(t *testing.T) {
+	t.Parallel()
+	executable := m.buildExecutable(t, "./test/faults/cmd/cpfault", "build")
+	concurrentSeedCount := 1
+	if m.needsManySeeds {
+		concurrentSeedCount = 3 // Each takes about 5 min, and mostly waits for timers.
+	}
+	m.requireViolation(t, concurrentSeedCount, func(t *testing.T, seed string) []byte {
+		flags := []string{
+			"local", "--seed", seed, "--duration=40s", "--workers=16", "--think-time=10ms",
+			"--faults", m.faultKinds, "--dir", t.TempDir(), "--base-port", fmt.Sprint(testcluster.ReservePorts(t)),
+			"--stop-after", m.joinExpectedPromises(),
+		}
+		output := testcluster.RunCommand(t, exec.Command(executable, append(flags, m.processFlags...)...))
+		require.NotEmpty(t, output.Stdout, "%.3000s", output.Stderr)
+		return []byte(output.Stdout)
+	})
 }
 
 func TestMutantsAreDetected(t *testing.T) {
@@ -89,32 +162,7 @@ func TestMutantsAreDetected(t *testing.T) {
 		t.Skip("run `make mutants`")
 	}
 	for _, tested := range mutants {
-		t.Run(tested.name+"/simulated", func(t *testing.T) {
-			t.Parallel()
-			executable := tested.buildExecutable(t, "./test/faults", "test", "-c", "-vet=off")
-			tested.requireViolation(t, func(seed, directory string) []byte {
-				flags := []string{
-					"-test.run=TestSimulatedCluster", "-test.cpu=1", "-test.timeout=10m",
-					"-first-seed", seed, "-seed-count=1", "-faults", tested.faultKinds, "-output-dir", directory,
-				}
-				flags = append(flags, tested.simulatedFlags...)
-				output := testcluster.RunCommand(t, exec.Command(executable, flags...))
-				report, err := os.ReadFile(filepath.Join(directory, "simulated-"+seed, "report.json"))
-				require.NoError(t, err, "%.3000s", output.Stderr)
-				return report
-			})
-		})
-		t.Run(tested.name+"/processes", func(t *testing.T) {
-			t.Parallel()
-			executable, basePort := tested.buildExecutable(t, "./test/faults/cmd/cpfault", "build"), testcluster.ReservePorts(t)
-			tested.requireViolation(t, func(seed, directory string) []byte {
-				flags := []string{
-					"local", "--seed", seed, "--duration=40s", "--workers=16", "--think-time=10ms",
-					"--faults", tested.faultKinds, "--dir", directory, "--base-port", fmt.Sprint(basePort),
-				}
-				output := testcluster.RunCommand(t, exec.Command(executable, append(flags, tested.processFlags...)...))
-				return []byte(output.Stdout)
-			})
-		})
+		t.Run(tested.name+"/simulated", tested.testInSimulation)
+		t.Run(tested.name+"/processes", tested.testOnProcesses)
 	}
 }

@@ -62,6 +62,8 @@ func newLocalCommand() *cobra.Command {
 	command.Flags().IntVar(&options.BasePort, "base-port", 15000, "first of 100 loopback ports")
 	command.Flags().DurationVar(&options.Lease, "lease", 2*time.Second, "read lease and stage timeout; the repair delay is twice as long")
 	command.Flags().Uint32Var(&options.ShardCount, "shards", 0, "number of shards; by default the seed selects it")
+	command.Flags().StringSliceVar(&options.StopPromises, "stop-after", nil,
+		"promises whose violation skips the final checks")
 	command.Flags().StringSliceVar(&options.FaultKinds, "faults", nil,
 		"kinds of fault; by default all of "+strings.Join(faults.ListFaultKinds(), ","))
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
