@@ -16,6 +16,10 @@ The first version lacked the third rule. In a simulated partition, all 4 disks w
 
 Scripts restart a server and wait for `under_replicated_shard_count` to be 0 before they stop the next one. Computed from the periodic heartbeats, the count is up to a second old: right after a kill it was 0 of 5 groups in `TestKilledOrEmptiedServerShowsInTheNextStatus`. `GET_STATUS` now asks each metadata server for a heartbeat and compares its store ID, which gives 5 of 5. It costs one call per metadata server, and up to 1 s while one is silent but not yet marked down. The Prometheus gauges still use the periodic heartbeats.
 
+Every replica move used to count, so adding a server could raise the alert and block an upgrade's check, although each group had all its voters. A move for balance
+now counts only if a server is down, or if neither its source nor its target is a caught-up voter; `/readyz` of the target ignores it too. Counting any three healthy voters
+would be wrong: in the joint configuration, source and target are in different majorities. A drain still counts, since the operator stops that server next.
+
 ## Moving a replica
 
 Marking the old replica as leaving in the epoch that adds the new one is right for a broken replica. For a move that only improves balance it is a trap: if the new server dies, the change cannot end, and the old server cannot be chosen again because it still hosts the leaving replica. Taking the mark back would reuse a Raft ID that may already have been removed. So such a move first adds a fourth member, and marks one as leaving when all four are healthy. That was later reversed; see `raft-membership.md`.

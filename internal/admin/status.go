@@ -37,6 +37,8 @@ type Status struct {
 	SearchingShardCount uint32 `json:"searching_shard_count"`
 	// ReadOnlyShardCount counts the shards that refuse writes because their ID horizon is in the future.
 	ReadOnlyShardCount uint32 `json:"read_only_shard_count"`
+	// BalancingShardCount counts the groups that move a replica for balance, which does not reduce their redundancy.
+	BalancingShardCount uint32 `json:"balancing_shard_count"`
 	// Divergences has an element for each metadata replica whose state differs from another's.
 	Divergences []Divergence `json:"divergences,omitempty"`
 	// MissingMounts has an element for each file system without which a node was started.
@@ -198,6 +200,9 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 func (s *Status) addGroup(view *clustermap.View, group *protocol.GroupStatus, unreachableDisksHash uint64) {
 	if group.LeaderNodeId == 0 {
 		s.LeaderlessShardCount++
+	}
+	if view.FindBalanceTarget(view.Group(group.GroupId)) != nil {
+		s.BalancingShardCount++
 	}
 	if group.GroupId == protocol.ControlGroupID {
 		s.ControlLeader = view.Node(group.LeaderNodeId).GetName()

@@ -82,6 +82,9 @@ func formatStatus(status *admin.Status) string {
 		fmt.Fprintf(&text, "mounts:       %s\n", mount)
 	}
 	fmt.Fprintf(&text, "shards:       %d, %d under-replicated, %d without a leader\n", status.ShardCount, status.UnderReplicatedShardCount, status.LeaderlessShardCount)
+	if status.BalancingShardCount > 0 {
+		fmt.Fprintf(&text, "              %d move a replica for balance\n", status.BalancingShardCount)
+	}
 	for _, divergence := range status.Divergences {
 		fmt.Fprintf(&text, "              %s\n", divergence)
 	}

@@ -91,15 +91,26 @@ func buildStatus(view *clustermap.View, observed *observation) *protocol.Cluster
 }
 
 // isFullyReplicated requires evidence for each replica: its server answers with the expected store, and the group's
-// leader reports it as a caught-up voter. A replica that is still leaving counts against the group, since it may count toward the quorum.
+// leader reports it as a caught-up voter. A leaving replica counts against the group, since it may count toward the
+// quorum. A move for balance is the exception: either its source or its target must be such a voter.
 func isFullyReplicated(view *clustermap.View, group *protocol.Group, observed *observation) bool {
 	healthyVoterIDs := observed.groupReports[group.Id].GetHealthyVoterIds()
+	target := view.FindBalanceTarget(group)
+	var healthyCount uint32
 	for _, replica := range group.Replicas {
-		node, heartbeat := view.Node(replica.NodeID()), observed.nodes[replica.NodeID()].heartbeat
-		if replica.IsLeaving || node.IsDown || replica.StoreId != node.StoreId || replica.StoreId != heartbeat.GetSyncCount().GetStoreId() ||
-			!slices.Contains(healthyVoterIDs, replica.Id) {
+		node := view.Node(replica.NodeID())
+		reportedStoreID := observed.nodes[node.Id].heartbeat.GetSyncCount().GetStoreId()
+		if node.IsDown || replica.StoreId != node.StoreId || replica.StoreId != reportedStoreID {
 			return false
 		}
+		isHealthy := slices.Contains(healthyVoterIDs, replica.Id)
+		isBalancing := replica == target || (target != nil && replica.IsLeaving)
+		if !isBalancing && (replica.IsLeaving || !isHealthy) {
+			return false
+		}
+		if isHealthy {
+			healthyCount++
+		}
 	}
-	return len(group.Replicas) >= int(view.Settings().ReplicaCount)
+	return healthyCount >= view.Settings().ReplicaCount
 }

@@ -140,14 +140,18 @@ func hasHealthyVoter(group *protocol.Group, status multiraft.GroupStatus, nodeID
 }
 
 // HasReadyReplicas reports whether each replica that the map assigns to the store is a voter that knows
-// a leader. It may be called from any goroutine once Join has returned.
+// a leader, unless it is leaving or moves here for balance. It may be called from any goroutine once Join has returned.
 func (m *Member) HasReadyReplicas() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.host != nil && !slices.ContainsFunc(m.options.Router.View().Groups(), func(group *protocol.Group) bool {
+	view := m.options.Router.View()
+	return m.host != nil && !slices.ContainsFunc(view.Groups(), func(group *protocol.Group) bool {
 		replica := findReplica(group, m.self)
+		if replica == nil || replica.IsLeaving || replica == view.FindBalanceTarget(group) {
+			return false
+		}
 		status, _ := m.host.GetStatus(group.Id)
-		return replica != nil && !replica.IsLeaving && (status.LeaderNodeID == 0 || !slices.Contains(status.VoterIDs, replica.Id))
+		return status.LeaderNodeID == 0 || !slices.Contains(status.VoterIDs, replica.Id)
 	})
 }
 
