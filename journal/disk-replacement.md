@@ -44,5 +44,9 @@ A label could not change once a node held data, so a mistyped rack was permanent
 placed under the old label still have too many fragments in the real rack. The node now stays marked until every shard has reported a
 scan without such a stripe. A put that was placed under the old labels is fenced and staged again.
 
+The first fence was an empty entry before the scan. A commit that stalled after its check passed it, and so did any repair in flight, which nothing checked
+again. A late commit onto a replaced disk also stayed degraded under a healthy status until the next count. A lock around the check and the proposal would not
+cover a new leader with an older map. So each such command carries the epoch of its check, and the fence sets a minimum in the shard. Drains were already fenced in the log.
+
 Confusable spellings are refused only when they are new to the map. Refusing existing ones would stop nodes in an upgrade, and would
 prevent correcting the first of two nodes with the same mistake.

@@ -46,11 +46,24 @@ func (d *draft) findLiveNode(match func(*protocol.Node) bool) *protocol.Node {
 	return findRecord(d.Nodes, func(node *protocol.Node) bool { return node.State != stateRemoved && match(node) })
 }
 
-// setLabels has the shards check their stripes if the failure domains of a storage server with disks change.
-// Replicas need no such request: the balancer compares them with the labels at every step.
+// needsStripeScan reports whether listed changes the failure domains of a storage server with disks. node may be nil.
+// Replicas need no scan: the balancer compares them with the labels at every step.
+func (d *draft) needsStripeScan(node, listed *protocol.Node) bool {
+	hasChanged := node.GetMachine() != listed.GetMachineOrName() || node.GetRack() != listed.Rack
+	return hasChanged && node.GetRole() == protocol.Role_ROLE_STORAGE && d.holdsData(node.Id)
+}
+
+// checkRelabeling refuses a change of labels while the shards cannot fence earlier placements. The server retries.
+func (d *draft) checkRelabeling(node, listed *protocol.Node) error {
+	if d.Settings.Revision < protocol.Revision1 && d.needsStripeScan(node, listed) {
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"node %q can change its machine or rack only once every metadata server is upgraded", node.Name)
+	}
+	return nil
+}
+
 func (d *draft) setLabels(node, listed *protocol.Node) {
-	hasChanged := node.Machine != listed.GetMachineOrName() || node.Rack != listed.Rack
-	if hasChanged && node.Role == protocol.Role_ROLE_STORAGE && d.holdsData(node.Id) {
+	if d.needsStripeScan(node, listed) {
 		node.RelabelEpoch = d.Epoch
 		node.IsRelabeling = true
 	}

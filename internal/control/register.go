@@ -82,7 +82,9 @@ func findStore(disks []*protocol.Disk, storeID uint64) *protocol.Disk {
 // checkRegistration compares a request with the map. node is nil for a new name.
 func (d *draft) checkRegistration(node *protocol.Node, request *protocol.RegisterNodeRequest) error {
 	listed := request.Node
-	if err := cmp.Or(d.checkRevision(listed), d.checkLabels(node, listed), d.checkStorageAddress(node, listed)); err != nil {
+	err := cmp.Or(d.checkRevision(listed), d.checkLabels(node, listed), d.checkRelabeling(node, listed),
+		d.checkStorageAddress(node, listed))
+	if err != nil {
 		return err
 	}
 	newDiskCount := 0

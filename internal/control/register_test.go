@@ -99,6 +99,12 @@ func TestNewFailureDomainNeedsACheckOnlyWithData(t *testing.T) {
 	f.register(node, newDisk("/a", 11))
 	require.False(t, f.Node(nodeID).IsRelabeling)
 	node.Machine = "other"
+	_, err := f.send(f.newRegistration(node, newDisk("/a", 11)))
+	require.ErrorContains(t, err, "every metadata server is upgraded")
+	require.NoError(t, f.commit(func(d *draft) error {
+		d.Settings.Revision = protocol.Revision1
+		return nil
+	}))
 	f.register(node, newDisk("/a", 11))
 	require.True(t, f.Node(nodeID).IsRelabeling)
 }

@@ -38,3 +38,13 @@ func ValidateStripe(view *clustermap.View, diskIDs []uint32) error {
 	}
 	return nil
 }
+
+// CheckReplaced returns ATTEMPT_EXPIRED if one of the disks has been replaced, so that a fragment staged on it is lost.
+func CheckReplaced(view *clustermap.View, diskIDs []uint32) error {
+	for _, diskID := range diskIDs {
+		if view.Disk(diskID).GetIsReplaced() {
+			return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED, "disk %d was replaced after the staging", diskID)
+		}
+	}
+	return nil
+}

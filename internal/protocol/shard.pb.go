@@ -92,6 +92,8 @@ type Command struct {
 	BucketStamp *BucketStamp `protobuf:"bytes,6,opt,name=bucket_stamp,json=bucketStamp,proto3" json:"bucket_stamp,omitempty"`
 	// The leader has not recently compared its clock with the cluster's, so leader_unix_ms may be wrong.
 	IsClockUnconfirmed bool `protobuf:"varint,7,opt,name=is_clock_unconfirmed,json=isClockUnconfirmed,proto3" json:"is_clock_unconfirmed,omitempty"`
+	// The epoch of the map against which the leader checked the disks of new fragments, or 0 if there are none.
+	PlacementEpoch uint64 `protobuf:"varint,9,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Commit
@@ -194,6 +196,13 @@ func (x *Command) GetIsClockUnconfirmed() bool {
 		return x.IsClockUnconfirmed
 	}
 	return false
+}
+
+func (x *Command) GetPlacementEpoch() uint64 {
+	if x != nil {
+		return x.PlacementEpoch
+	}
+	return 0
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -1538,8 +1547,10 @@ type FenceDisks struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	DrainingDiskIds []uint32               `protobuf:"varint,1,rep,packed,name=draining_disk_ids,json=drainingDiskIds,proto3" json:"draining_disk_ids,omitempty"`
 	RemovedDiskIds  []uint32               `protobuf:"varint,2,rep,packed,name=removed_disk_ids,json=removedDiskIds,proto3" json:"removed_disk_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From Revision1, the shard then also refuses new fragments from a command with a lower placement_epoch.
+	MinPlacementEpoch uint64 `protobuf:"varint,3,opt,name=min_placement_epoch,json=minPlacementEpoch,proto3" json:"min_placement_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FenceDisks) Reset() {
@@ -1584,6 +1595,13 @@ func (x *FenceDisks) GetRemovedDiskIds() []uint32 {
 		return x.RemovedDiskIds
 	}
 	return nil
+}
+
+func (x *FenceDisks) GetMinPlacementEpoch() uint64 {
+	if x != nil {
+		return x.MinPlacementEpoch
+	}
+	return 0
 }
 
 // AcknowledgeDeletes drops each disk's queued deletes up to and including a sequence number.
@@ -1872,7 +1890,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\"\xa4\n" +
+	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\"\xcd\n" +
 	"\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
@@ -1881,7 +1899,8 @@ const file_shard_proto_rawDesc = "" +
 	"\ris_write_once\x18\x04 \x01(\bR\visWriteOnce\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\rR\brevision\x127\n" +
 	"\fbucket_stamp\x18\x06 \x01(\v2\x14.cpstore.BucketStampR\vbucketStamp\x120\n" +
-	"\x14is_clock_unconfirmed\x18\a \x01(\bR\x12isClockUnconfirmed\x12)\n" +
+	"\x14is_clock_unconfirmed\x18\a \x01(\bR\x12isClockUnconfirmed\x12'\n" +
+	"\x0fplacement_epoch\x18\t \x01(\x04R\x0eplacementEpoch\x12)\n" +
 	"\x06commit\x18\n" +
 	" \x01(\v2\x0f.cpstore.CommitH\x00R\x06commit\x12)\n" +
 	"\x06delete\x18\v \x01(\v2\x0f.cpstore.DeleteH\x00R\x06delete\x12<\n" +
@@ -1983,11 +2002,12 @@ const file_shard_proto_rawDesc = "" +
 	"\rread_lease_ms\x18\x03 \x01(\x04R\vreadLeaseMs\x12(\n" +
 	"\x10stage_timeout_ms\x18\x04 \x01(\x04R\x0estageTimeoutMs\x120\n" +
 	"\x14multipart_timeout_ms\x18\x05 \x01(\x04R\x12multipartTimeoutMs\x121\n" +
-	"\x15write_id_retention_ms\x18\x06 \x01(\x04R\x12writeIdRetentionMs\"b\n" +
+	"\x15write_id_retention_ms\x18\x06 \x01(\x04R\x12writeIdRetentionMs\"\x92\x01\n" +
 	"\n" +
 	"FenceDisks\x12*\n" +
 	"\x11draining_disk_ids\x18\x01 \x03(\rR\x0fdrainingDiskIds\x12(\n" +
-	"\x10removed_disk_ids\x18\x02 \x03(\rR\x0eremovedDiskIds\"M\n" +
+	"\x10removed_disk_ids\x18\x02 \x03(\rR\x0eremovedDiskIds\x12.\n" +
+	"\x13min_placement_epoch\x18\x03 \x01(\x04R\x11minPlacementEpoch\"M\n" +
 	"\x12AcknowledgeDeletes\x12\x19\n" +
 	"\bdisk_ids\x18\x01 \x03(\rR\adiskIds\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xaa\x03\n" +

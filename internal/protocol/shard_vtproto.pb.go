@@ -32,6 +32,7 @@ func (m *Command) CloneVT() *Command {
 	r.Revision = m.Revision
 	r.BucketStamp = m.BucketStamp.CloneVT()
 	r.IsClockUnconfirmed = m.IsClockUnconfirmed
+	r.PlacementEpoch = m.PlacementEpoch
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isCommand_Operation }).CloneVT()
 	}
@@ -614,6 +615,7 @@ func (m *FenceDisks) CloneVT() *FenceDisks {
 		return (*FenceDisks)(nil)
 	}
 	r := new(FenceDisks)
+	r.MinPlacementEpoch = m.MinPlacementEpoch
 	if rhs := m.DrainingDiskIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -764,6 +766,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.IsClockUnconfirmed != that.IsClockUnconfirmed {
+		return false
+	}
+	if this.PlacementEpoch != that.PlacementEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1711,6 +1716,9 @@ func (this *FenceDisks) EqualVT(that *FenceDisks) bool {
 			return false
 		}
 	}
+	if this.MinPlacementEpoch != that.MinPlacementEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1907,6 +1915,11 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.PlacementEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlacementEpoch))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.IsClockUnconfirmed {
 		i--
@@ -3326,6 +3339,11 @@ func (m *FenceDisks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinPlacementEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinPlacementEpoch))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.RemovedDiskIds) > 0 {
 		var pksize2 int
 		for _, num := range m.RemovedDiskIds {
@@ -3670,6 +3688,9 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.IsClockUnconfirmed {
 		n += 2
+	}
+	if m.PlacementEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PlacementEpoch))
 	}
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
@@ -4274,6 +4295,9 @@ func (m *FenceDisks) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.MinPlacementEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinPlacementEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4580,6 +4604,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsClockUnconfirmed = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlacementEpoch", wireType)
+			}
+			m.PlacementEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlacementEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Commit", wireType)
@@ -7877,6 +7920,25 @@ func (m *FenceDisks) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovedDiskIds", wireType)
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinPlacementEpoch", wireType)
+			}
+			m.MinPlacementEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinPlacementEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

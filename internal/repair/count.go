@@ -107,11 +107,13 @@ func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDi
 			fence.RemovedDiskIds = append(fence.RemovedDiskIds, disk.Id)
 		}
 	}
-	// After a change of labels, an empty fence puts the scan behind the commits that passed under the earlier ones.
-	if fence.SizeVT() == 0 && topology.relabelEpoch == 0 {
+	// A command that passed its check under an earlier map either precedes the scan or is refused.
+	fence.MinPlacementEpoch = topology.minPlacementEpoch
+	if fence.SizeVT() == 0 {
 		return drainingDiskIDs, nil
 	}
 	command := &protocol.Command{Operation: &protocol.Command_FenceDisks{FenceDisks: fence}}
+	command.Revision = topology.view.Settings().Revision
 	return drainingDiskIDs, l.proposeCommand(ctx, command)
 }
 

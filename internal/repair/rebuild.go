@@ -60,16 +60,16 @@ func (t *topology) evaluateStripe(inspected inspection) stripeHealth {
 		}
 	}
 	if t.relabelEpoch > 0 {
-		health.excess = t.findExcessFragments(inspected.stripe)
+		health.excess = t.findExcessFragments(inspected.stripe.DiskIds)
 		health.misplaced |= health.excess
 	}
 	return health
 }
 
 // findExcessFragments returns the fragments without which the stripe obeys the placement rule.
-func (t *topology) findExcessFragments(stripe *protocol.Stripe) (excess fragmentSet) {
+func (t *topology) findExcessFragments(diskIDs []uint32) (excess fragmentSet) {
 	var keptDiskIDs []uint32
-	for fragmentIndex, diskID := range stripe.DiskIds {
+	for fragmentIndex, diskID := range diskIDs {
 		keptDiskIDs = append(keptDiskIDs, diskID)
 		violation := placement.ValidateStripe(t.view, keptDiskIDs)
 		if protocol.GetCode(violation) == protocol.Code_INVALID_ARGUMENT {
@@ -281,7 +281,25 @@ func (l *leader) moveFragments(plan *protocol.ReplaceFragments, source *protocol
 	return nil
 }
 
+// checkTargets checks the disks of a plan, which were picked under an earlier map. The other fragments may violate
+// the placement rule among themselves.
+func (t *topology) checkTargets(plan *protocol.ReplaceFragments) error {
+	diskIDs := shard.RelocateFragments(plan.Expected, plan).DiskIds
+	keptDiskIDs := slices.DeleteFunc(diskIDs, func(diskID uint32) bool { return slices.Contains(plan.DiskIds, diskID) })
+	excess := t.findExcessFragments(slices.Concat(keptDiskIDs, plan.DiskIds))
+	if excess>>len(keptDiskIDs) != 0 {
+		return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED,
+			"target disks %v violate the placement rule at epoch %d", plan.DiskIds, t.view.Epoch())
+	}
+	return placement.CheckReplaced(t.view, plan.DiskIds)
+}
+
 func (l *leader) commitPlan(plan *protocol.ReplaceFragments) error {
+	topology := l.topology.Load()
+	err := topology.checkTargets(plan)
+	if err != nil {
+		return err
+	}
 	operation := &protocol.Command_ReplaceFragments{ReplaceFragments: plan}
-	return l.proposeCommand(l.ctx, &protocol.Command{Operation: operation})
+	return l.proposeCommand(l.ctx, &protocol.Command{Operation: operation, PlacementEpoch: topology.view.Epoch()})
 }

@@ -36,7 +36,9 @@ type topology struct {
 	hasUnhealthyDisk bool
 	provisionalDisks diskSet
 	// relabelEpoch is the latest change of a failure domain that stripes may not yet obey, or 0.
-	relabelEpoch        uint64
+	relabelEpoch uint64
+	// minPlacementEpoch is the latest change of a label or replacement of a disk that a count must account for, or 0.
+	minPlacementEpoch   uint64
 	metadataServerCount int
 	rebuildWeight       int64
 }
@@ -47,6 +49,9 @@ func newTopology(view *clustermap.View) *topology {
 		state := view.GetDiskState(disk)
 		health := diskHealth{state: state, isUnreachable: view.IsDiskUnreachable(disk)}
 		t.health[disk.Id] = health
+		if disk.IsReplaced && state == protocol.State_STATE_LOST {
+			t.minPlacementEpoch = max(t.minPlacementEpoch, disk.Epoch)
+		}
 		t.hasUnhealthyDisk = t.hasUnhealthyDisk || (health != diskHealth{} && state != protocol.State_STATE_REMOVED)
 	}
 	t.provisionalDisks = findProvisionalDisks(view)
@@ -59,6 +64,7 @@ func newTopology(view *clustermap.View) *topology {
 			t.relabelEpoch = max(t.relabelEpoch, node.RelabelEpoch)
 		}
 	}
+	t.minPlacementEpoch = max(t.minPlacementEpoch, t.relabelEpoch)
 	t.metadataServerCount = max(serverCounts[protocol.Role_ROLE_METADATA], 1)
 	rebuildCount := rebuildsPerStorageServer * serverCounts[protocol.Role_ROLE_STORAGE] / t.metadataServerCount
 	t.rebuildWeight = rebuildCapacity / int64(min(max(rebuildCount, rebuildsPerStorageServer), maxConcurrentRebuilds))

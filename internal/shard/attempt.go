@@ -71,6 +71,12 @@ func (t *transaction) fenceAttempt(attemptID []byte, diskIDs []uint32) *protocol
 			return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED, "attempt %x uses disk %d, which is draining or removed", attemptID, diskID)
 		}
 	}
+	// The attempt stays pending, since its retry is checked against a newer map.
+	if t.command.PlacementEpoch < t.state.MinPlacementEpoch {
+		return protocol.Errorf(protocol.Code_STALE_MAP,
+			"the placement of attempt %x was checked at epoch %d, expected at least %d",
+			attemptID, t.command.PlacementEpoch, t.state.MinPlacementEpoch)
+	}
 	return t.checkIssueTime("attempt", attemptID, decodeUnixMilli(attemptID))
 }
 

@@ -99,6 +99,10 @@ func (t *transaction) dropDeletes(diskID uint32, lastSequence uint64) {
 }
 
 func (t *transaction) applyFenceDisks(fence *protocol.FenceDisks) {
+	if t.getRevision() >= protocol.Revision1 && fence.MinPlacementEpoch > t.state.MinPlacementEpoch {
+		t.state.MinPlacementEpoch = fence.MinPlacementEpoch
+		t.saveState()
+	}
 	t.stats.FencedDisks = maps.Clone(t.stats.FencedDisks)
 	fenceDisk := func(diskID uint32, state protocol.State) {
 		if t.stats.FencedDisks[diskID] < state {

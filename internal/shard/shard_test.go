@@ -137,6 +137,21 @@ func TestFencedDiskAcceptsNoNewFragment(t *testing.T) {
 	require.Empty(t, r.shard.GetStats().DeleteQueues)
 }
 
+// A new leader may have an older map than the one that proposed the fence.
+func TestFenceRefusesPlacementCheckedAtOlderEpoch(t *testing.T) {
+	r := newReplica(t)
+	stripe, _ := r.putObject("key")
+	for _, epoch := range []uint64{7, 5} {
+		r.requireSuccess(newCommand("", &protocol.FenceDisks{MinPlacementEpoch: epoch}))
+	}
+	for _, command := range []*protocol.Command{r.newReplace(stripe, 4), r.newPut("key")} {
+		command.PlacementEpoch = 6
+		r.requireRefusal(protocol.Code_STALE_MAP, command)
+		command.PlacementEpoch = 7
+		r.requireSuccess(command)
+	}
+}
+
 func TestDelayedSetTagsDoesNotUndoLaterChange(t *testing.T) {
 	r := newReplica(t)
 	_, version := r.putObject("key")

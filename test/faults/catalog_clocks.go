@@ -60,7 +60,7 @@ func (r *run) mayHaveDrainedDisk(since time.Time) bool {
 		if isRecorded {
 			return removalTime.(time.Time).After(since)
 		}
-		return disk.State == protocol.State_STATE_DRAINING || disk.State == protocol.State_STATE_REMOVED
+		return disk.IsReplaced || disk.State >= protocol.State_STATE_DRAINING
 	})
 }
 

@@ -45,9 +45,11 @@ type State struct {
 	ReleasePosition []byte `protobuf:"bytes,12,opt,name=release_position,json=releasePosition,proto3" json:"release_position,omitempty"`
 	HasMoreWork     bool   `protobuf:"varint,13,opt,name=has_more_work,json=hasMoreWork,proto3" json:"has_more_work,omitempty"`
 	// Unset until the first tick at Revision1 with a confirmed clock.
-	ClockWindow   *ClockWindow `protobuf:"bytes,20,opt,name=clock_window,json=clockWindow,proto3" json:"clock_window,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockWindow *ClockWindow `protobuf:"bytes,20,opt,name=clock_window,json=clockWindow,proto3" json:"clock_window,omitempty"`
+	// The highest FenceDisks.min_placement_epoch.
+	MinPlacementEpoch uint64 `protobuf:"varint,30,opt,name=min_placement_epoch,json=minPlacementEpoch,proto3" json:"min_placement_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -176,6 +178,13 @@ func (x *State) GetClockWindow() *ClockWindow {
 		return x.ClockWindow
 	}
 	return nil
+}
+
+func (x *State) GetMinPlacementEpoch() uint64 {
+	if x != nil {
+		return x.MinPlacementEpoch
+	}
+	return 0
 }
 
 // ClockWindow holds the lowest offset, clock_unix_ms minus shard_time_ms, in each of two consecutive periods.
@@ -1001,7 +1010,7 @@ var File_row_proto protoreflect.FileDescriptor
 
 const file_row_proto_rawDesc = "" +
 	"\n" +
-	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\"\xb6\x04\n" +
+	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\"\xe6\x04\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1018,7 +1027,8 @@ const file_row_proto_rawDesc = "" +
 	"\acursors\x18\v \x03(\v2\x13.cpstore.row.CursorR\acursors\x12)\n" +
 	"\x10release_position\x18\f \x01(\fR\x0freleasePosition\x12\"\n" +
 	"\rhas_more_work\x18\r \x01(\bR\vhasMoreWork\x12;\n" +
-	"\fclock_window\x18\x14 \x01(\v2\x18.cpstore.row.ClockWindowR\vclockWindow\"\xb1\x01\n" +
+	"\fclock_window\x18\x14 \x01(\v2\x18.cpstore.row.ClockWindowR\vclockWindow\x12.\n" +
+	"\x13min_placement_epoch\x18\x1e \x01(\x04R\x11minPlacementEpoch\"\xb1\x01\n" +
 	"\vClockWindow\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x04R\astartMs\x12\"\n" +
 	"\rmin_offset_ms\x18\x02 \x01(\x03R\vminOffsetMs\x123\n" +

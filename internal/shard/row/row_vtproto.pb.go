@@ -38,6 +38,7 @@ func (m *State) CloneVT() *State {
 	r.StaleGarbageMs = m.StaleGarbageMs
 	r.HasMoreWork = m.HasMoreWork
 	r.ClockWindow = m.ClockWindow.CloneVT()
+	r.MinPlacementEpoch = m.MinPlacementEpoch
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*Cursor, len(rhs))
 		for k, v := range rhs {
@@ -430,6 +431,9 @@ func (this *State) EqualVT(that *State) bool {
 		return false
 	}
 	if !this.ClockWindow.EqualVT(that.ClockWindow) {
+		return false
+	}
+	if this.MinPlacementEpoch != that.MinPlacementEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -832,6 +836,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinPlacementEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinPlacementEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ClockWindow != nil {
 		size, err := m.ClockWindow.MarshalToSizedBufferVT(dAtA[:i])
@@ -1741,6 +1752,9 @@ func (m *State) SizeVT() (n int) {
 		l = m.ClockWindow.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MinPlacementEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinPlacementEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2393,6 +2407,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinPlacementEpoch", wireType)
+			}
+			m.MinPlacementEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinPlacementEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

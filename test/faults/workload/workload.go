@@ -34,7 +34,8 @@ type Options struct {
 	ColdGroupCount int
 	// MayBeUnreadable reports whether more than m storage servers may have failed a read that began at start.
 	MayBeUnreadable func(start time.Time) bool
-	// MayHaveDrainedDisk reports whether a disk may have been draining since a time, which expires its staged data.
+	// MayHaveDrainedDisk reports whether a disk may have been draining or replaced since a time,
+	// which expires its staged data.
 	MayHaveDrainedDisk func(since time.Time) bool
 	// OutputDirectory, if set, receives each history that has a violation.
 	OutputDirectory string
