@@ -103,7 +103,8 @@ func (r *round) askShards(ctx context.Context, ids []protocol.FragmentID) verdic
 	var mutex sync.Mutex
 	verdicts := make(verdictMap, len(askedIDs))
 	hasAnswered := map[uint32]bool{}
-	err := fetchVerdicts(exchangeCtx, r.disk.options.Router, r.diskID, r.disk.storeID.Load(), askedIDs, func(batch []answer) {
+	storeID := r.disk.storeID.Load()
+	err := fetchVerdicts(exchangeCtx, r.disk.options.Router, r.diskID, storeID, askedIDs, func(batch []answer) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, a := range batch {
