@@ -112,10 +112,23 @@ func (r *recovery) openSources() error {
 	if r.survivingMap == nil {
 		return fmt.Errorf("none of %q holds a metadata store", r.SourceDirectories)
 	}
+	source, err := r.findControlSource()
+	if source.store == nil {
+		return err
+	}
+	// The lost replicas may have committed the entries that the survivor has not applied.
+	machine := control.NewStateMachine(source.genesis, func(*protocol.ClusterMap) {})
+	err = source.store.PreviewLog(protocol.ControlGroupID, machine)
+	if err != nil {
+		return fmt.Errorf("replay the control group's log: %w", err)
+	}
+	if machine.View() != nil {
+		r.observeMap(machine.View().Delta(0))
+	}
 	return nil
 }
 
-// observeMap keeps the newest complete map. Each was committed by the control group.
+// observeMap keeps the newest complete map.
 func (r *recovery) observeMap(clusterMap *protocol.ClusterMap) {
 	if clusterMap.Epoch > r.survivingMap.GetEpoch() {
 		r.survivingMap = clusterMap
@@ -235,6 +248,11 @@ func (r *recovery) buildStore(ctx context.Context) (err error) {
 		shardID := uint32(index)
 		machine := newShard(shardID)
 		err := errors.Join(ctx.Err(), host.ImportGroup(source, shardID, replicaID, unixSeconds), machine.Load(host.DB()))
+		if err == nil {
+			err = host.RewriteImportedRows(func(db *pebble.DB) error {
+				return machine.PurgeDeletedObjects(db, recoveredMap.Buckets)
+			})
+		}
 		if err != nil {
 			return fmt.Errorf("recover shard %d: %w", shardID, err)
 		}

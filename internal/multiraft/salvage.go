@@ -136,18 +136,57 @@ func copyKeys(source, target *pebble.DB, start, end []byte) error {
 	return errors.Join(iterator.Error(), batch.Commit(pebble.NoSync))
 }
 
+// PreviewLog loads machine from the store's replica of a group, applies the rest of its log and publishes the result.
+// The store does not change. All writes of those entries must fit in memory.
+func (s *OfflineStore) PreviewLog(groupID uint32, machine StateMachine) error {
+	err := machine.Load(s.host.db)
+	if err != nil {
+		return err
+	}
+	batch := s.host.db.NewIndexedBatch()
+	defer batch.Close()
+	err = readUnappliedEntries(s.host.getGroup(groupID), func(entries []*raftpb.Entry) error {
+		return replayEntries(batch, machine, entries)
+	})
+	if err != nil {
+		return err
+	}
+	machine.Publish()
+	return nil
+}
+
 // replayLog applies the entries that original has not applied to the copy of its keys.
 func (h *Host) replayLog(original *group) error {
 	machine := h.options.NewStateMachine(original.GroupID)
-	if err := machine.Load(h.db); err != nil {
+	err := machine.Load(h.db)
+	if err != nil {
 		return err
 	}
-	for index, lastIndex := original.appliedIndex.Load()+1, original.log.GetLastIndex(); index <= lastIndex; {
-		entries, err := original.log.Entries(index, lastIndex+1, salvageBatchBytes)
+	return readUnappliedEntries(original, func(entries []*raftpb.Entry) error {
+		batch := h.db.NewIndexedBatch()
+		defer batch.Close()
+		err := replayEntries(batch, machine, entries)
 		if err != nil {
 			return err
 		}
-		if err := replayEntries(h.db, machine, entries); err != nil {
+		err = batch.Commit(pebble.NoSync)
+		if err != nil {
+			return err
+		}
+		machine.Publish()
+		return nil
+	})
+}
+
+// readUnappliedEntries passes them to consume in order, about salvageBatchBytes at a time.
+func readUnappliedEntries(g *group, consume func([]*raftpb.Entry) error) error {
+	for index, lastIndex := g.appliedIndex.Load()+1, g.log.GetLastIndex(); index <= lastIndex; {
+		entries, err := g.log.Entries(index, lastIndex+1, salvageBatchBytes)
+		if err != nil {
+			return err
+		}
+		err = consume(entries)
+		if err != nil {
 			return err
 		}
 		index += uint64(len(entries))
@@ -155,19 +194,15 @@ func (h *Host) replayLog(original *group) error {
 	return nil
 }
 
-func replayEntries(db *pebble.DB, machine StateMachine, entries []*raftpb.Entry) error {
-	batch := db.NewIndexedBatch()
-	defer batch.Close()
+func replayEntries(batch *pebble.Batch, machine StateMachine, entries []*raftpb.Entry) error {
 	for _, entry := range entries {
-		if entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
-			if _, err := machine.Apply(batch, entry.GetIndex(), entry.Data); err != nil {
-				return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
-			}
+		if (entry.GetType() != raftpb.EntryNormal) || (len(entry.Data) == 0) {
+			continue
+		}
+		_, err := machine.Apply(batch, entry.GetIndex(), entry.Data)
+		if err != nil {
+			return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 		}
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		return err
-	}
-	machine.Publish()
 	return nil
 }

@@ -2,6 +2,8 @@ package metadata_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/simcluster"
 )
 
@@ -85,5 +89,63 @@ func TestPrunedBucketKeepsItsOutcomesAcrossRecoveries(t *testing.T) {
 				f.restoreMetadata(backup)
 			}
 		})
+	})
+}
+
+func TestOldShardCopyExposesNoObjectInRecreatedBucket(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.MetadataCount = 4 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.putFullStripes("old-", 30)
+		nodes := f.listMetadataNodes()
+		var oldCopies []*filesystem.Memory
+		for _, source := range nodes[1:] {
+			require.NoError(t, source.Shutdown())
+			oldCopies = append(oldCopies, source.GetFileSystem().Clone())
+			f.startNodes(source)
+		}
+		oldKeys := slices.Collect(maps.Keys(f.contents))
+		for _, key := range oldKeys {
+			_, err := f.store.Delete(t.Context(), bucketName, key, client.DeleteOptions{})
+			require.NoError(t, err)
+		}
+		clear(f.contents)
+		require.NoError(t, f.store.DeleteBucket(t.Context(), bucketName))
+		require.NoError(t, f.store.CreateBucket(t.Context(), bucketName, client.BucketOptions{}))
+		time.Sleep(30 * time.Second)
+
+		// The survivor has the new map, but no replica of some shards.
+		powerOffNodes(nodes)
+		for index, oldCopy := range oldCopies {
+			nodes[index+1].ReplaceDisk(oldCopy)
+		}
+		require.NoError(t, f.recoverMetadata(nodes[0], nodes[1:]...))
+		f.startNodes(nodes...)
+
+		for _, key := range oldKeys {
+			_, err := f.store.Stat(t.Context(), bucketName, key)
+			require.ErrorIs(t, err, client.ErrNotFound)
+		}
+		f.putObjects()
+		f.requireContents()
+		require.EqualValues(t, len(f.contents), f.runClusterCheck().ObjectCount)
+	})
+}
+
+func TestRecoveryKeepsMapChangeThatIsOnlyInTheLog(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.waitForPreferredLeaders()
+		survivor := f.listOtherMetadataNodes(f.GetLeader(protocol.ControlGroupID))[0]
+		// The survivor loses power before it receives the commit index.
+		for _, sender := range f.listOtherMetadataNodes(survivor) {
+			f.Network.SetDelay(sender.Config.Name, survivor.Config.Name, 20*time.Millisecond)
+		}
+		f.listOtherMetadataNodes(f.GetLeader(protocol.ControlGroupID))[1].PowerOff()
+		require.NoError(t, f.store.CreateBucket(t.Context(), "last", client.BucketOptions{}))
+		powerOffNodes(f.listMetadataNodes())
+
+		f.restoreMetadata(survivor.GetFileSystem().Clone())
+		_, err := f.store.Stat(t.Context(), "last", "key")
+		require.ErrorIs(t, err, client.ErrNotFound)
+		require.NotErrorIs(t, err, client.ErrBucketNotFound)
 	})
 }
