@@ -26,6 +26,10 @@ var (
 		RoleMetadata: protocol.Role_ROLE_METADATA,
 		RoleGateway:  protocol.Role_ROLE_GATEWAY,
 	}
+	diskClassesByName = map[string]protocol.DiskClass{
+		"flash": protocol.DiskClass_DISK_CLASS_FLASH,
+		"hdd":   protocol.DiskClass_DISK_CLASS_HDD,
+	}
 	// Node names become file names and systemd instance names.
 	nodeNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 )
@@ -46,6 +50,8 @@ type Server struct {
 	DataDirectory string `toml:"data_directory"`
 	// Disks holds one directory per disk of a storage server. It defaults to one inside DataDirectory.
 	Disks []string `toml:"disks,omitempty"`
+	// DiskClasses overrides the detected class of the disks that it lists by path, with "flash" or "hdd".
+	DiskClasses map[string]string `toml:"disk_classes,inline,omitempty"`
 	// Domain makes a gateway also accept virtual-host requests for BUCKET.Domain.
 	Domain string `toml:"domain,omitempty"`
 	// CacheSize is the block cache of a metadata server. Zero selects the default.
@@ -98,7 +104,28 @@ func (s Server) Validate() error {
 			return err
 		}
 	}
+	return s.validateDiskClasses()
+}
+
+func (s Server) validateDiskClasses() error {
+	for path, name := range s.DiskClasses {
+		if s.Role != RoleStorage || !slices.Contains(s.GetDiskPaths(), path) {
+			return fmt.Errorf("disk_classes lists %q, which is not one of the node's disks", path)
+		}
+		if diskClassesByName[name] == protocol.DiskClass_DISK_CLASS_UNKNOWN {
+			return fmt.Errorf("disk_classes gives %q the class %q, expected flash or hdd", path, name)
+		}
+	}
 	return nil
+}
+
+// ParseDiskClasses returns DiskClasses in their wire form.
+func (s Server) ParseDiskClasses() map[string]protocol.DiskClass {
+	classes := map[string]protocol.DiskClass{}
+	for path, name := range s.DiskClasses {
+		classes[path] = diskClassesByName[name]
+	}
+	return classes
 }
 
 // ToProto returns the node's record for registration, with the default failure domains filled in.

@@ -107,6 +107,7 @@ func updateDisk(disk *protocol.Disk, observed *observation, lostTimeout time.Dur
 	report, outage := observed.diskReports[disk.Id], observed.diskOutages[disk.Id]
 	if report != nil && !report.IsOffline {
 		disk.IsOffline = false
+		disk.Class = report.Class
 		if disk.State == stateLost {
 			disk.State = stateActive
 			disk.IsReplaced = false

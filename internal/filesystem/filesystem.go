@@ -26,6 +26,8 @@ type FS interface {
 	CanFreePages(directory string) (bool, error)
 	// FindMountPoint returns where the file system of an absolute path is mounted. The path need not exist.
 	FindMountPoint(path string) (string, error)
+	// DetectMedium returns the kind of device that holds an absolute path. The path need not exist.
+	DetectMedium(path string) Medium
 }
 
 // DataFile is a sparse file with positional I/O. Its methods may be called

@@ -89,6 +89,9 @@ func (m *Memory) SetMountPoint(mountPoint string) {
 	m.mountPoint = mountPoint
 }
 
+// DetectMedium implements FS.
+func (m *Memory) DetectMedium(string) Medium { return MediumUnknown }
+
 // FindMountPoint implements FS.
 func (m *Memory) FindMountPoint(name string) (string, error) {
 	m.mutex.RLock()

@@ -11,6 +11,7 @@ func (n *Node) startStorage() error {
 		Node: n.config.ToProto(), DiskPaths: n.config.GetDiskPaths(), MountedPaths: n.config.ListMountedPaths(),
 		FS: n.environment.FS, ClusterID: n.config.ClusterID, Router: n.router, Server: n.server, Agent: n.agent,
 		WallClock: n.clock.ReadTime, Logger: n.environment.Logger, Registerer: n.registry,
+		DiskClasses: n.config.ParseDiskClasses(),
 	})
 	if err != nil {
 		return err

@@ -128,6 +128,57 @@ func (State) EnumDescriptor() ([]byte, []int) {
 	return file_cluster_map_proto_rawDescGZIP(), []int{1}
 }
 
+// DiskClass steers placement and I/O scheduling. Safety never depends on it.
+type DiskClass int32
+
+const (
+	// Neither detected nor configured, or reported by v0.1.0. The disk takes fragments of every size.
+	DiskClass_DISK_CLASS_UNKNOWN DiskClass = 0
+	DiskClass_DISK_CLASS_FLASH   DiskClass = 1
+	DiskClass_DISK_CLASS_HDD     DiskClass = 2
+)
+
+// Enum value maps for DiskClass.
+var (
+	DiskClass_name = map[int32]string{
+		0: "DISK_CLASS_UNKNOWN",
+		1: "DISK_CLASS_FLASH",
+		2: "DISK_CLASS_HDD",
+	}
+	DiskClass_value = map[string]int32{
+		"DISK_CLASS_UNKNOWN": 0,
+		"DISK_CLASS_FLASH":   1,
+		"DISK_CLASS_HDD":     2,
+	}
+)
+
+func (x DiskClass) Enum() *DiskClass {
+	p := new(DiskClass)
+	*p = x
+	return p
+}
+
+func (x DiskClass) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiskClass) Descriptor() protoreflect.EnumDescriptor {
+	return file_cluster_map_proto_enumTypes[2].Descriptor()
+}
+
+func (DiskClass) Type() protoreflect.EnumType {
+	return &file_cluster_map_proto_enumTypes[2]
+}
+
+func (x DiskClass) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiskClass.Descriptor instead.
+func (DiskClass) EnumDescriptor() ([]byte, []int) {
+	return file_cluster_map_proto_rawDescGZIP(), []int{2}
+}
+
 // ClusterMap is the control group's state, or the part of it that changed after
 // base_epoch. Every record carries the epoch of its last change, and a removed
 // record remains as a tombstone, so a delta is the records above an epoch.
@@ -649,7 +700,9 @@ type Disk struct {
 	// The mount point of path's file system. Empty if unknown, or if another store has been registered at path since.
 	MountPoint string `protobuf:"bytes,13,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
 	// Its node's latest registration lists path with nothing mounted at mount_point, so no store there is accepted.
-	IsUnmounted   bool `protobuf:"varint,14,opt,name=is_unmounted,json=isUnmounted,proto3" json:"is_unmounted,omitempty"`
+	IsUnmounted bool `protobuf:"varint,14,opt,name=is_unmounted,json=isUnmounted,proto3" json:"is_unmounted,omitempty"`
+	// From the latest heartbeat that reported the disk online.
+	Class         DiskClass `protobuf:"varint,60,opt,name=class,proto3,enum=cpstore.DiskClass" json:"class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +833,13 @@ func (x *Disk) GetIsUnmounted() bool {
 		return x.IsUnmounted
 	}
 	return false
+}
+
+func (x *Disk) GetClass() DiskClass {
+	if x != nil {
+		return x.Class
+	}
+	return DiskClass_DISK_CLASS_UNKNOWN
 }
 
 // Group is the placement of a shard, or of the control group.
@@ -1464,7 +1524,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\ais_slow\x18\x14 \x01(\bR\x06isSlow\x12\x1f\n" +
 	"\vmount_point\x18\x1e \x01(\tR\n" +
 	"mountPoint\x12!\n" +
-	"\fis_unmounted\x18\x1f \x01(\bR\visUnmounted\"\xa6\x03\n" +
+	"\fis_unmounted\x18\x1f \x01(\bR\visUnmounted\"\xd0\x03\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x17\n" +
@@ -1485,7 +1545,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"isReplaced\x12\x1f\n" +
 	"\vmount_point\x18\r \x01(\tR\n" +
 	"mountPoint\x12!\n" +
-	"\fis_unmounted\x18\x0e \x01(\bR\visUnmounted\"\xf3\x01\n" +
+	"\fis_unmounted\x18\x0e \x01(\bR\visUnmounted\x12(\n" +
+	"\x05class\x18< \x01(\x0e2\x12.cpstore.DiskClassR\x05class\"\xf3\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12,\n" +
@@ -1552,7 +1613,11 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\n" +
 	"STATE_LOST\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x02\x12\x11\n" +
-	"\rSTATE_REMOVED\x10\x03B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\rSTATE_REMOVED\x10\x03*M\n" +
+	"\tDiskClass\x12\x16\n" +
+	"\x12DISK_CLASS_UNKNOWN\x10\x00\x12\x14\n" +
+	"\x10DISK_CLASS_FLASH\x10\x01\x12\x12\n" +
+	"\x0eDISK_CLASS_HDD\x10\x02B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_cluster_map_proto_rawDescOnce sync.Once
@@ -1566,42 +1631,44 @@ func file_cluster_map_proto_rawDescGZIP() []byte {
 	return file_cluster_map_proto_rawDescData
 }
 
-var file_cluster_map_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_cluster_map_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cluster_map_proto_goTypes = []any{
 	(Role)(0),               // 0: cpstore.Role
 	(State)(0),              // 1: cpstore.State
-	(*ClusterMap)(nil),      // 2: cpstore.ClusterMap
-	(*Settings)(nil),        // 3: cpstore.Settings
-	(*Node)(nil),            // 4: cpstore.Node
-	(*Disk)(nil),            // 5: cpstore.Disk
-	(*Group)(nil),           // 6: cpstore.Group
-	(*Recovery)(nil),        // 7: cpstore.Recovery
-	(*Replica)(nil),         // 8: cpstore.Replica
-	(*Bucket)(nil),          // 9: cpstore.Bucket
-	(*AccessKey)(nil),       // 10: cpstore.AccessKey
-	(*Grant)(nil),           // 11: cpstore.Grant
-	(*WatchMapRequest)(nil), // 12: cpstore.WatchMapRequest
-	(*GetMapRequest)(nil),   // 13: cpstore.GetMapRequest
+	(DiskClass)(0),          // 2: cpstore.DiskClass
+	(*ClusterMap)(nil),      // 3: cpstore.ClusterMap
+	(*Settings)(nil),        // 4: cpstore.Settings
+	(*Node)(nil),            // 5: cpstore.Node
+	(*Disk)(nil),            // 6: cpstore.Disk
+	(*Group)(nil),           // 7: cpstore.Group
+	(*Recovery)(nil),        // 8: cpstore.Recovery
+	(*Replica)(nil),         // 9: cpstore.Replica
+	(*Bucket)(nil),          // 10: cpstore.Bucket
+	(*AccessKey)(nil),       // 11: cpstore.AccessKey
+	(*Grant)(nil),           // 12: cpstore.Grant
+	(*WatchMapRequest)(nil), // 13: cpstore.WatchMapRequest
+	(*GetMapRequest)(nil),   // 14: cpstore.GetMapRequest
 }
 var file_cluster_map_proto_depIdxs = []int32{
-	3,  // 0: cpstore.ClusterMap.settings:type_name -> cpstore.Settings
-	4,  // 1: cpstore.ClusterMap.nodes:type_name -> cpstore.Node
-	5,  // 2: cpstore.ClusterMap.disks:type_name -> cpstore.Disk
-	6,  // 3: cpstore.ClusterMap.groups:type_name -> cpstore.Group
-	9,  // 4: cpstore.ClusterMap.buckets:type_name -> cpstore.Bucket
-	10, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
+	4,  // 0: cpstore.ClusterMap.settings:type_name -> cpstore.Settings
+	5,  // 1: cpstore.ClusterMap.nodes:type_name -> cpstore.Node
+	6,  // 2: cpstore.ClusterMap.disks:type_name -> cpstore.Disk
+	7,  // 3: cpstore.ClusterMap.groups:type_name -> cpstore.Group
+	10, // 4: cpstore.ClusterMap.buckets:type_name -> cpstore.Bucket
+	11, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
 	0,  // 6: cpstore.Node.role:type_name -> cpstore.Role
 	1,  // 7: cpstore.Node.state:type_name -> cpstore.State
 	1,  // 8: cpstore.Disk.state:type_name -> cpstore.State
-	8,  // 9: cpstore.Group.replicas:type_name -> cpstore.Replica
-	7,  // 10: cpstore.Group.recovery:type_name -> cpstore.Recovery
-	11, // 11: cpstore.AccessKey.grants:type_name -> cpstore.Grant
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 9: cpstore.Disk.class:type_name -> cpstore.DiskClass
+	9,  // 10: cpstore.Group.replicas:type_name -> cpstore.Replica
+	8,  // 11: cpstore.Group.recovery:type_name -> cpstore.Recovery
+	12, // 12: cpstore.AccessKey.grants:type_name -> cpstore.Grant
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_cluster_map_proto_init() }
@@ -1614,7 +1681,7 @@ func file_cluster_map_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_map_proto_rawDesc), len(file_cluster_map_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,

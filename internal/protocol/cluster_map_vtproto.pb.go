@@ -162,6 +162,7 @@ func (m *Disk) CloneVT() *Disk {
 	r.IsReplaced = m.IsReplaced
 	r.MountPoint = m.MountPoint
 	r.IsUnmounted = m.IsUnmounted
+	r.Class = m.Class
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -659,6 +660,9 @@ func (this *Disk) EqualVT(that *Disk) bool {
 		return false
 	}
 	if this.IsUnmounted != that.IsUnmounted {
+		return false
+	}
+	if this.Class != that.Class {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1389,6 +1393,13 @@ func (m *Disk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Class != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Class))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.IsUnmounted {
 		i--
@@ -2279,6 +2290,9 @@ func (m *Disk) SizeVT() (n int) {
 	}
 	if m.IsUnmounted {
 		n += 2
+	}
+	if m.Class != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Class))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3956,6 +3970,25 @@ func (m *Disk) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnmounted = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)
+			}
+			m.Class = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Class |= DiskClass(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

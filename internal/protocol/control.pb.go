@@ -526,7 +526,8 @@ type DiskReport struct {
 	// Since the process started.
 	ReclaimedBytes uint64 `protobuf:"varint,9,opt,name=reclaimed_bytes,json=reclaimedBytes,proto3" json:"reclaimed_bytes,omitempty"`
 	// Data of deleted fragments whose space is still allocated.
-	UnreclaimedBytes uint64 `protobuf:"varint,10,opt,name=unreclaimed_bytes,json=unreclaimedBytes,proto3" json:"unreclaimed_bytes,omitempty"`
+	UnreclaimedBytes uint64    `protobuf:"varint,10,opt,name=unreclaimed_bytes,json=unreclaimedBytes,proto3" json:"unreclaimed_bytes,omitempty"`
+	Class            DiskClass `protobuf:"varint,60,opt,name=class,proto3,enum=cpstore.DiskClass" json:"class,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -636,6 +637,13 @@ func (x *DiskReport) GetUnreclaimedBytes() uint64 {
 		return x.UnreclaimedBytes
 	}
 	return 0
+}
+
+func (x *DiskReport) GetClass() DiskClass {
+	if x != nil {
+		return x.Class
+	}
+	return DiskClass_DISK_CLASS_UNKNOWN
 }
 
 type GroupReport struct {
@@ -1817,7 +1825,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11HeartbeatResponse\x123\n" +
 	"\vsync_counts\x18\x01 \x03(\v2\x12.cpstore.SyncCountR\n" +
 	"syncCounts\x12&\n" +
-	"\x0fcluster_unix_ms\x18\x02 \x01(\x03R\rclusterUnixMs\"\xb7\x03\n" +
+	"\x0fcluster_unix_ms\x18\x02 \x01(\x03R\rclusterUnixMs\"\xe1\x03\n" +
 	"\n" +
 	"DiskReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x12\n" +
@@ -1833,7 +1841,8 @@ const file_control_proto_rawDesc = "" +
 	"\x19oldest_unconfirmed_age_ms\x18\b \x01(\x04R\x16oldestUnconfirmedAgeMs\x12'\n" +
 	"\x0freclaimed_bytes\x18\t \x01(\x04R\x0ereclaimedBytes\x12+\n" +
 	"\x11unreclaimed_bytes\x18\n" +
-	" \x01(\x04R\x10unreclaimedBytes\"\xa6\x03\n" +
+	" \x01(\x04R\x10unreclaimedBytes\x12(\n" +
+	"\x05class\x18< \x01(\x0e2\x12.cpstore.DiskClassR\x05class\"\xa6\x03\n" +
 	"\vGroupReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
@@ -1966,10 +1975,11 @@ var file_control_proto_goTypes = []any{
 	(*GetWitnessResponse)(nil),     // 24: cpstore.GetWitnessResponse
 	(*Node)(nil),                   // 25: cpstore.Node
 	(*Disk)(nil),                   // 26: cpstore.Disk
-	(*RepairReport)(nil),           // 27: cpstore.RepairReport
-	(*AccessKey)(nil),              // 28: cpstore.AccessKey
-	(*Settings)(nil),               // 29: cpstore.Settings
-	(*ClusterMap)(nil),             // 30: cpstore.ClusterMap
+	(DiskClass)(0),                 // 27: cpstore.DiskClass
+	(*RepairReport)(nil),           // 28: cpstore.RepairReport
+	(*AccessKey)(nil),              // 29: cpstore.AccessKey
+	(*Settings)(nil),               // 30: cpstore.Settings
+	(*ClusterMap)(nil),             // 31: cpstore.ClusterMap
 }
 var file_control_proto_depIdxs = []int32{
 	25, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
@@ -1980,23 +1990,24 @@ var file_control_proto_depIdxs = []int32{
 	9,  // 5: cpstore.HeartbeatRequest.activity:type_name -> cpstore.Activity
 	5,  // 6: cpstore.HeartbeatRequest.divergences:type_name -> cpstore.Divergence
 	3,  // 7: cpstore.HeartbeatResponse.sync_counts:type_name -> cpstore.SyncCount
-	27, // 8: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
-	28, // 9: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
-	29, // 10: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
-	30, // 11: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
-	21, // 12: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
-	22, // 13: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
-	20, // 14: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
-	7,  // 15: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
-	9,  // 16: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
-	5,  // 17: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
-	8,  // 18: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
-	30, // 19: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	27, // 8: cpstore.DiskReport.class:type_name -> cpstore.DiskClass
+	28, // 9: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
+	29, // 10: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
+	30, // 11: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
+	31, // 12: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
+	21, // 13: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
+	22, // 14: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
+	20, // 15: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
+	7,  // 16: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
+	9,  // 17: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
+	5,  // 18: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
+	8,  // 19: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
+	31, // 20: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

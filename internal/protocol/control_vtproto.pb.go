@@ -214,6 +214,7 @@ func (m *DiskReport) CloneVT() *DiskReport {
 	r.OldestUnconfirmedAgeMs = m.OldestUnconfirmedAgeMs
 	r.ReclaimedBytes = m.ReclaimedBytes
 	r.UnreclaimedBytes = m.UnreclaimedBytes
+	r.Class = m.Class
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -925,6 +926,9 @@ func (this *DiskReport) EqualVT(that *DiskReport) bool {
 		return false
 	}
 	if this.Path != that.Path {
+		return false
+	}
+	if this.Class != that.Class {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1973,6 +1977,13 @@ func (m *DiskReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Class != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Class))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.Path) > 0 {
 		i -= len(m.Path)
@@ -3306,6 +3317,9 @@ func (m *DiskReport) SizeVT() (n int) {
 	l = len(m.Path)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Class != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Class))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5023,6 +5037,25 @@ func (m *DiskReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Path = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)
+			}
+			m.Class = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Class |= DiskClass(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

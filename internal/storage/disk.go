@@ -44,6 +44,9 @@ type disk struct {
 	// id caches the disk's ID in the map; 0 until it has been found.
 	id    atomic.Uint32
 	reads *admission.Queue
+	// class holds a protocol.DiskClass. See disk_class.go for both fields.
+	class           atomic.Int32
+	hardDiskLimiter *admission.TimeLimiter
 
 	// backlog is the collector's latest summary.
 	backlog                     atomic.Pointer[backlog]
@@ -56,6 +59,7 @@ func newDisk(options *Options, path string) *disk {
 		Description: "reads of disk " + path, MaxActiveCount: maxActiveReadCount,
 		MaxQueuedCount: maxQueuedReadCount, MaxDelay: maxReadDelay,
 	}
+	d.hardDiskLimiter = admission.NewTimeLimiter(backgroundTimeShare)
 	d.backlog.Store(&backlog{})
 	d.refusal = make(chan error, 1)
 	return d
@@ -76,7 +80,10 @@ func (d *disk) open() error {
 			return fmt.Errorf("mount the disk or, if it is new, create its directory: %w", err)
 		}
 	}
-	store, err := segment.Open(segment.Options{FS: d.options.FS, Directory: d.path, ClusterID: d.options.ClusterID, Logger: d.options.Logger})
+	d.detectClass()
+	store, err := segment.Open(segment.Options{
+		FS: d.options.FS, Directory: d.path, ClusterID: d.options.ClusterID, Logger: d.options.Logger,
+	})
 	if err != nil {
 		return err
 	}
@@ -177,6 +184,7 @@ func (d *disk) newReport(diskID uint32) *protocol.DiskReport {
 	stats, unconfirmed := d.getStats(), d.backlog.Load()
 	return &protocol.DiskReport{
 		DiskId:                   diskID,
+		Class:                    d.getClass(),
 		IsOffline:                !d.isOnline(),
 		CapacityBytes:            stats.CapacityBytes,
 		FreeBytes:                stats.FreeBytes,

@@ -3,6 +3,8 @@ package storage
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // registerMetrics exports the disk's state. Values are computed when they are scraped.
@@ -23,6 +25,20 @@ func (d *disk) registerMetrics() {
 		}
 		return 1
 	})
+	for number := range protocol.DiskClass_name {
+		class := protocol.DiskClass(number)
+		options := newOptions("disk_class", "1 for the class of the disk, and 0 for the other classes.")
+		options.ConstLabels["class"] = class.FormatName()
+		factory.NewGaugeFunc(prometheus.GaugeOpts(options), func() float64 {
+			if d.getClass() == class {
+				return 1
+			}
+			return 0
+		})
+	}
+	factory.NewCounterFunc(
+		prometheus.CounterOpts(newOptions("background_seconds_total", "Time of a hard disk's background I/O.")),
+		func() float64 { return d.hardDiskLimiter.GetChargedTime().Seconds() })
 	addGauge("capacity_bytes", "Size of the disk's file system.", func() float64 { return float64(d.getStats().CapacityBytes) })
 	addGauge("free_bytes", "Space that is left for fragments.", func() float64 { return float64(d.getStats().FreeBytes) })
 	addGauge("stored_bytes", "Data of the stored fragments.", func() float64 { return float64(d.getStats().StoredBytes) })

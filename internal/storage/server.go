@@ -39,6 +39,8 @@ type Options struct {
 	Router       *routing.Router
 	Server       *rpc.Server
 	Agent        *agent.Agent
+	// DiskClasses overrides the detected class of some DiskPaths.
+	DiskClasses map[string]protocol.DiskClass
 	// WallClock schedules scrubs across restarts. It defaults to time.Now.
 	WallClock  func() time.Time
 	Logger     *slog.Logger

@@ -1,0 +1,90 @@
+package filesystem
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+)
+
+// Medium is the kind of device that holds a file system. The values are ordered so that a device which is stacked on
+// several others has their maximum.
+type Medium int
+
+// The values of Medium.
+const (
+	MediumSolidState Medium = iota - 1
+	MediumUnknown
+	MediumRotational
+)
+
+func (o osFS) DetectMedium(path string) Medium {
+	var status unix.Stat_t
+	err := unix.Stat(path, &status)
+	if errors.Is(err, fs.ErrNotExist) && path != filepath.Dir(path) {
+		return o.DetectMedium(filepath.Dir(path))
+	}
+	if err != nil {
+		return MediumUnknown
+	}
+	device := status.Dev
+	// btrfs gives its files an anonymous device number.
+	if unix.Major(device) == 0 {
+		device = o.findSourceDevice(path)
+	}
+	return readMedium(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(device), unix.Minor(device)))
+}
+
+// findSourceDevice returns the number of the block device from which the file system of path is mounted, or 0.
+func (o osFS) findSourceDevice(path string) uint64 {
+	mountPoint, err := o.FindMountPoint(path)
+	if err != nil {
+		return 0
+	}
+	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(mountPoint))
+	if err != nil || len(mounts) == 0 {
+		return 0
+	}
+	var status unix.Stat_t
+	err = unix.Stat(mounts[0].Source, &status)
+	if err != nil || (status.Mode&unix.S_IFMT) != unix.S_IFBLK {
+		return 0
+	}
+	return status.Rdev
+}
+
+// readMedium returns the medium of the block device with the given sysfs directory.
+func readMedium(deviceDirectory string) Medium {
+	directory, err := filepath.EvalSymlinks(deviceDirectory)
+	if err != nil {
+		return MediumUnknown
+	}
+	_, err = os.Stat(filepath.Join(directory, "partition"))
+	if err == nil {
+		return readMedium(filepath.Dir(directory))
+	}
+	lowerDevices, _ := os.ReadDir(filepath.Join(directory, "slaves"))
+	if len(lowerDevices) > 0 {
+		medium := MediumSolidState
+		for _, lowerDevice := range lowerDevices {
+			medium = max(medium, readMedium(filepath.Join(directory, "slaves", lowerDevice.Name())))
+		}
+		return medium
+	}
+	contents, _ := os.ReadFile(filepath.Join(directory, "queue", "rotational"))
+	rotational := strings.TrimSpace(string(contents))
+	// virtio-blk reports every device as rotational, whatever the host stores it on.
+	isVirtio := strings.HasPrefix(filepath.Base(directory), "vd")
+	switch {
+	case rotational == "0":
+		return MediumSolidState
+	case rotational == "1" && !isVirtio:
+		return MediumRotational
+	}
+	return MediumUnknown
+}

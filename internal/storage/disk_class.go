@@ -1,0 +1,34 @@
+package storage
+
+import (
+	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// backgroundTimeShare is the part of a hard disk's time that all of its background work may use together.
+const backgroundTimeShare = 1.0 / 3
+
+var classesByMedium = map[filesystem.Medium]protocol.DiskClass{
+	filesystem.MediumSolidState: protocol.DiskClass_DISK_CLASS_FLASH,
+	filesystem.MediumRotational: protocol.DiskClass_DISK_CLASS_HDD,
+}
+
+// detectClass precedes each opening of the store, since another device may have been mounted at the path.
+func (d *disk) detectClass() {
+	class, isConfigured := d.options.DiskClasses[d.path]
+	if !isConfigured {
+		class = classesByMedium[d.options.FS.DetectMedium(d.path)]
+	}
+	d.class.Store(int32(class))
+}
+
+func (d *disk) getClass() protocol.DiskClass { return protocol.DiskClass(d.class.Load()) }
+
+// getBackgroundLimiter returns nil, which sets no limit, unless the disk is a hard disk.
+func (d *disk) getBackgroundLimiter() *admission.TimeLimiter {
+	if d.getClass() != protocol.DiskClass_DISK_CLASS_HDD {
+		return nil
+	}
+	return d.hardDiskLimiter
+}
