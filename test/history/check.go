@@ -85,6 +85,24 @@ type (
 	}
 )
 
+// countRequiredAbsences returns, for each commit, how many observations of an absent key must precede it: those up
+// to the last one that returned before the next delete was called. observations must be sorted by Call.
+// Without that bound, the search would try a put before each of them, followed by all observations of that put.
+func countRequiredAbsences(commits []Operation, observations []observation) []int {
+	absences := slices.DeleteFunc(slices.Clone(observations), func(observed observation) bool {
+		return observed.commitIndex != absentIndex
+	})
+	requiredCounts := make([]int, len(commits))
+	requiredCount := len(absences)
+	for index, commit := range slices.Backward(commits) {
+		for (commit.Kind == Delete) && (requiredCount > 0) && (absences[requiredCount-1].Return >= commit.Call) {
+			requiredCount--
+		}
+		requiredCounts[index] = requiredCount
+	}
+	return requiredCounts
+}
+
 func checkOrder(commits []Operation, observations []observation, timeout time.Duration) *Violation {
 	slices.SortFunc(observations, func(a, b observation) int { return cmp.Compare(a.Call, b.Call) })
 	steps := make([]porcupine.Operation, 0, len(commits)+len(observations))
@@ -97,6 +115,7 @@ func checkOrder(commits []Operation, observations []observation, timeout time.Du
 	for index, commit := range commits {
 		steps = append(steps, porcupine.Operation{Input: registerStep{isCommit: true, commitIndex: index}, Call: commit.Call, Return: commit.Return})
 	}
+	requiredAbsenceCounts := countRequiredAbsences(commits, observations)
 	var reachedVersion uint64
 	model := porcupine.Model{
 		Init: func() any { return registerState{} },
@@ -105,6 +124,8 @@ func checkOrder(commits []Operation, observations []observation, timeout time.Du
 			lastIndex := state.commitCount - 1
 			isAbsent := lastIndex < 0 || commits[lastIndex].Kind == Delete
 			switch {
+			case step.isCommit && (state.absentCount < requiredAbsenceCounts[step.commitIndex]):
+				return false, nil
 			case step.isCommit && step.commitIndex == state.commitCount && (isAbsent || state.foundCount == observationCounts[lastIndex]):
 				state.commitCount, state.foundCount = state.commitCount+1, 0
 				reachedVersion = max(reachedVersion, commits[step.commitIndex].Version)

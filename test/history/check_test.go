@@ -121,6 +121,21 @@ func TestCheckKeyDecidesHighlyConcurrentHistories(t *testing.T) {
 	require.Equal(t, Linearizability, CheckKey(stale, time.Minute).Promise)
 }
 
+// A surge's first put may overlap thousands of reads on either side of it.
+func TestCheckKeyNeedsLinearSearchForReadsAroundFirstPut(t *testing.T) {
+	const readCount = 300
+	const returnTime = 3 * readCount
+	operations := []Operation{newOperation(Put, Committed, 1, 10, 0, returnTime)}
+	for index := range int64(readCount) {
+		operations = append(operations,
+			newOperation(Get, Absent, 0, 0, 1+index, returnTime),
+			newOperation(Get, Found, 1, 10, 1+readCount+index, returnTime))
+	}
+	// Porcupine allocates for each state that it visits.
+	allocationCount := testing.AllocsPerRun(1, func() { require.Nil(t, CheckKey(operations, 0)) })
+	require.Less(t, int(allocationCount), 50*len(operations))
+}
+
 func TestCheckKeyAppliesTheWriteOnceRule(t *testing.T) {
 	newPut := func(result Result, id byte, version, previousVersion uint64, call int64) Operation {
 		put := newOperation(Put, result, id, version, call, call+1)
