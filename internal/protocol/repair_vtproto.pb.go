@@ -51,6 +51,7 @@ func (m *CheckShardResponse) CloneVT() *CheckShardResponse {
 	r.ObjectCount = m.ObjectCount
 	r.DegradedStripeCount = m.DegradedStripeCount
 	r.UnreadableObjectCount = m.UnreadableObjectCount
+	r.IndexMismatchCount = m.IndexMismatchCount
 	if rhs := m.UnreadableObjects; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -151,6 +152,9 @@ func (this *CheckShardResponse) EqualVT(that *CheckShardResponse) bool {
 		}
 	}
 	if string(this.Cursor) != string(that.Cursor) {
+		return false
+	}
+	if this.IndexMismatchCount != that.IndexMismatchCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -296,6 +300,13 @@ func (m *CheckShardResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IndexMismatchCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexMismatchCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Cursor) > 0 {
 		i -= len(m.Cursor)
@@ -479,6 +490,9 @@ func (m *CheckShardResponse) SizeVT() (n int) {
 	l = len(m.Cursor)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IndexMismatchCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IndexMismatchCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -801,6 +815,25 @@ func (m *CheckShardResponse) UnmarshalVT(dAtA []byte) error {
 				m.Cursor = []byte{}
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexMismatchCount", wireType)
+			}
+			m.IndexMismatchCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexMismatchCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

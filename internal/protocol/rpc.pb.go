@@ -46,6 +46,7 @@ const (
 	Method_REPORT_FRAGMENTS Method = 27
 	Method_CHECK_SHARD      Method = 28
 	Method_FORWARD_LOOKUPS  Method = 29
+	Method_COMPARE_DIGESTS  Method = 34
 	// Every metadata server.
 	Method_WATCH_MAP          Method = 40 // Returns ClusterMap.
 	Method_RAFT_MESSAGES      Method = 41 // One-way; the payload is a multiraft batch.
@@ -93,6 +94,7 @@ var (
 		27: "REPORT_FRAGMENTS",
 		28: "CHECK_SHARD",
 		29: "FORWARD_LOOKUPS",
+		34: "COMPARE_DIGESTS",
 		40: "WATCH_MAP",
 		41: "RAFT_MESSAGES",
 		42: "RAFT_SNAPSHOT",
@@ -134,6 +136,7 @@ var (
 		"REPORT_FRAGMENTS":   27,
 		"CHECK_SHARD":        28,
 		"FORWARD_LOOKUPS":    29,
+		"COMPARE_DIGESTS":    34,
 		"WATCH_MAP":          40,
 		"RAFT_MESSAGES":      41,
 		"RAFT_SNAPSHOT":      42,
@@ -634,7 +637,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x05proof\x18\x04 \x01(\fR\x05proof\x12$\n" +
 	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12'\n" +
 	"\x06method\x18\x06 \x01(\x0e2\x0f.cpstore.MethodR\x06method\x12\x17\n" +
-	"\acall_id\x18\a \x01(\x04R\x06callId*\xd6\x05\n" +
+	"\acall_id\x18\a \x01(\x04R\x06callId*\xeb\x05\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -655,7 +658,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\fGET_VERDICTS\x10\x1a\x12\x14\n" +
 	"\x10REPORT_FRAGMENTS\x10\x1b\x12\x0f\n" +
 	"\vCHECK_SHARD\x10\x1c\x12\x13\n" +
-	"\x0fFORWARD_LOOKUPS\x10\x1d\x12\r\n" +
+	"\x0fFORWARD_LOOKUPS\x10\x1d\x12\x13\n" +
+	"\x0fCOMPARE_DIGESTS\x10\"\x12\r\n" +
 	"\tWATCH_MAP\x10(\x12\x11\n" +
 	"\rRAFT_MESSAGES\x10)\x12\x11\n" +
 	"\rRAFT_SNAPSHOT\x10*\x12\x0f\n" +

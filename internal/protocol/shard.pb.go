@@ -114,6 +114,9 @@ type Command struct {
 	//	*Command_FenceDisks
 	//	*Command_AcknowledgeDeletes
 	//	*Command_SyncBucket
+	//	*Command_IndexAttempts
+	//	*Command_CompactIndex
+	//	*Command_RecordAudits
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -374,6 +377,33 @@ func (x *Command) GetSyncBucket() *SyncBucket {
 	return nil
 }
 
+func (x *Command) GetIndexAttempts() *IndexAttempts {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_IndexAttempts); ok {
+			return x.IndexAttempts
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCompactIndex() *CompactIndex {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_CompactIndex); ok {
+			return x.CompactIndex
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRecordAudits() *RecordAudits {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordAudits); ok {
+			return x.RecordAudits
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -454,6 +484,18 @@ type Command_SyncBucket struct {
 	SyncBucket *SyncBucket `protobuf:"bytes,45,opt,name=sync_bucket,json=syncBucket,proto3,oneof"`
 }
 
+type Command_IndexAttempts struct {
+	IndexAttempts *IndexAttempts `protobuf:"bytes,46,opt,name=index_attempts,json=indexAttempts,proto3,oneof"`
+}
+
+type Command_CompactIndex struct {
+	CompactIndex *CompactIndex `protobuf:"bytes,47,opt,name=compact_index,json=compactIndex,proto3,oneof"`
+}
+
+type Command_RecordAudits struct {
+	RecordAudits *RecordAudits `protobuf:"bytes,48,opt,name=record_audits,json=recordAudits,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Operation() {}
 
 func (*Command_Delete) isCommand_Operation() {}
@@ -489,6 +531,12 @@ func (*Command_FenceDisks) isCommand_Operation() {}
 func (*Command_AcknowledgeDeletes) isCommand_Operation() {}
 
 func (*Command_SyncBucket) isCommand_Operation() {}
+
+func (*Command_IndexAttempts) isCommand_Operation() {}
+
+func (*Command_CompactIndex) isCommand_Operation() {}
+
+func (*Command_RecordAudits) isCommand_Operation() {}
 
 // BucketStamp holds the fields of a Bucket, from the leader's map, that tell a shard how a deletion ended.
 type BucketStamp struct {
@@ -1657,6 +1705,221 @@ func (x *AcknowledgeDeletes) GetSequences() []uint64 {
 	return nil
 }
 
+// IndexAttempts adds a bounded batch of the attempts at the watermark to the index by disk. Needs Revision1.
+type IndexAttempts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Attempts issued at or after this time stay above the watermark.
+	EndUnixMs     int64 `protobuf:"varint,1,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexAttempts) Reset() {
+	*x = IndexAttempts{}
+	mi := &file_shard_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexAttempts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexAttempts) ProtoMessage() {}
+
+func (x *IndexAttempts) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexAttempts.ProtoReflect.Descriptor instead.
+func (*IndexAttempts) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *IndexAttempts) GetEndUnixMs() int64 {
+	if x != nil {
+		return x.EndUnixMs
+	}
+	return 0
+}
+
+// CompactIndex merges a bounded number of a disk's index rows, from an issue time on. Needs Revision1.
+type CompactIndex struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DiskId        uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	FirstUnixMs   int64                  `protobuf:"varint,2,opt,name=first_unix_ms,json=firstUnixMs,proto3" json:"first_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompactIndex) Reset() {
+	*x = CompactIndex{}
+	mi := &file_shard_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompactIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompactIndex) ProtoMessage() {}
+
+func (x *CompactIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompactIndex.ProtoReflect.Descriptor instead.
+func (*CompactIndex) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *CompactIndex) GetDiskId() uint32 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *CompactIndex) GetFirstUnixMs() int64 {
+	if x != nil {
+		return x.FirstUnixMs
+	}
+	return 0
+}
+
+// RecordAudits replicates the state of audits, so that the next leader continues them. Needs Revision1.
+type RecordAudits struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AuditedDisks []*AuditedDisk         `protobuf:"bytes,1,rep,name=audited_disks,json=auditedDisks,proto3" json:"audited_disks,omitempty"`
+	// Disks that lack fragments of the shard.
+	SuspectDiskIds []uint32 `protobuf:"varint,2,rep,packed,name=suspect_disk_ids,json=suspectDiskIds,proto3" json:"suspect_disk_ids,omitempty"`
+	// Suspect disks that no longer do.
+	ClearedDiskIds []uint32 `protobuf:"varint,3,rep,packed,name=cleared_disk_ids,json=clearedDiskIds,proto3" json:"cleared_disk_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RecordAudits) Reset() {
+	*x = RecordAudits{}
+	mi := &file_shard_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordAudits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordAudits) ProtoMessage() {}
+
+func (x *RecordAudits) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordAudits.ProtoReflect.Descriptor instead.
+func (*RecordAudits) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RecordAudits) GetAuditedDisks() []*AuditedDisk {
+	if x != nil {
+		return x.AuditedDisks
+	}
+	return nil
+}
+
+func (x *RecordAudits) GetSuspectDiskIds() []uint32 {
+	if x != nil {
+		return x.SuspectDiskIds
+	}
+	return nil
+}
+
+func (x *RecordAudits) GetClearedDiskIds() []uint32 {
+	if x != nil {
+		return x.ClearedDiskIds
+	}
+	return nil
+}
+
+// AuditedDisk names the Disk.open_count after which a disk has been audited.
+type AuditedDisk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DiskId        uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	OpenCount     uint64                 `protobuf:"varint,2,opt,name=open_count,json=openCount,proto3" json:"open_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditedDisk) Reset() {
+	*x = AuditedDisk{}
+	mi := &file_shard_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditedDisk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditedDisk) ProtoMessage() {}
+
+func (x *AuditedDisk) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditedDisk.ProtoReflect.Descriptor instead.
+func (*AuditedDisk) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *AuditedDisk) GetDiskId() uint32 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *AuditedDisk) GetOpenCount() uint64 {
+	if x != nil {
+		return x.OpenCount
+	}
+	return 0
+}
+
 type LookupRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BucketId uint32                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
@@ -1686,7 +1949,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1961,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1974,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LookupRequest) GetBucketId() uint32 {
@@ -1816,7 +2079,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +2091,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +2104,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LookupResponse) GetObject() *Object {
@@ -1890,8 +2153,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\"\xcd\n" +
-	"\n" +
+	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\"\x8a\f\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -1924,7 +2186,10 @@ const file_shard_proto_rawDesc = "" +
 	"fenceDisks\x12N\n" +
 	"\x13acknowledge_deletes\x18* \x01(\v2\x1b.cpstore.AcknowledgeDeletesH\x00R\x12acknowledgeDeletes\x126\n" +
 	"\vsync_bucket\x18- \x01(\v2\x13.cpstore.SyncBucketH\x00R\n" +
-	"syncBucketB\v\n" +
+	"syncBucket\x12?\n" +
+	"\x0eindex_attempts\x18. \x01(\v2\x16.cpstore.IndexAttemptsH\x00R\rindexAttempts\x12<\n" +
+	"\rcompact_index\x18/ \x01(\v2\x15.cpstore.CompactIndexH\x00R\fcompactIndex\x12<\n" +
+	"\rrecord_audits\x180 \x01(\v2\x15.cpstore.RecordAuditsH\x00R\frecordAuditsB\v\n" +
 	"\toperation\"s\n" +
 	"\vBucketStamp\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
@@ -2010,7 +2275,20 @@ const file_shard_proto_rawDesc = "" +
 	"\x13min_placement_epoch\x18\x03 \x01(\x04R\x11minPlacementEpoch\"M\n" +
 	"\x12AcknowledgeDeletes\x12\x19\n" +
 	"\bdisk_ids\x18\x01 \x03(\rR\adiskIds\x12\x1c\n" +
-	"\tsequences\x18\x02 \x03(\x04R\tsequences\"\xaa\x03\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\"/\n" +
+	"\rIndexAttempts\x12\x1e\n" +
+	"\vend_unix_ms\x18\x01 \x01(\x03R\tendUnixMs\"K\n" +
+	"\fCompactIndex\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\"\n" +
+	"\rfirst_unix_ms\x18\x02 \x01(\x03R\vfirstUnixMs\"\x9d\x01\n" +
+	"\fRecordAudits\x129\n" +
+	"\raudited_disks\x18\x01 \x03(\v2\x14.cpstore.AuditedDiskR\fauditedDisks\x12(\n" +
+	"\x10suspect_disk_ids\x18\x02 \x03(\rR\x0esuspectDiskIds\x12(\n" +
+	"\x10cleared_disk_ids\x18\x03 \x03(\rR\x0eclearedDiskIds\"E\n" +
+	"\vAuditedDisk\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1d\n" +
+	"\n" +
+	"open_count\x18\x02 \x01(\x04R\topenCount\"\xaa\x03\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -2052,7 +2330,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_shard_proto_goTypes = []any{
 	(ReadStep)(0),              // 0: cpstore.ReadStep
 	(*Command)(nil),            // 1: cpstore.Command
@@ -2076,17 +2354,21 @@ var file_shard_proto_goTypes = []any{
 	(*Tick)(nil),               // 19: cpstore.Tick
 	(*FenceDisks)(nil),         // 20: cpstore.FenceDisks
 	(*AcknowledgeDeletes)(nil), // 21: cpstore.AcknowledgeDeletes
-	(*LookupRequest)(nil),      // 22: cpstore.LookupRequest
-	(*LookupResponse)(nil),     // 23: cpstore.LookupResponse
-	(*Error)(nil),              // 24: cpstore.Error
-	(*Outcome)(nil),            // 25: cpstore.Outcome
-	(*Write)(nil),              // 26: cpstore.Write
-	(*Condition)(nil),          // 27: cpstore.Condition
-	(*Object)(nil),             // 28: cpstore.Object
-	(*Stripe)(nil),             // 29: cpstore.Stripe
-	(*Part)(nil),               // 30: cpstore.Part
-	(*Upload)(nil),             // 31: cpstore.Upload
-	(*LookupRoute)(nil),        // 32: cpstore.LookupRoute
+	(*IndexAttempts)(nil),      // 22: cpstore.IndexAttempts
+	(*CompactIndex)(nil),       // 23: cpstore.CompactIndex
+	(*RecordAudits)(nil),       // 24: cpstore.RecordAudits
+	(*AuditedDisk)(nil),        // 25: cpstore.AuditedDisk
+	(*LookupRequest)(nil),      // 26: cpstore.LookupRequest
+	(*LookupResponse)(nil),     // 27: cpstore.LookupResponse
+	(*Error)(nil),              // 28: cpstore.Error
+	(*Outcome)(nil),            // 29: cpstore.Outcome
+	(*Write)(nil),              // 30: cpstore.Write
+	(*Condition)(nil),          // 31: cpstore.Condition
+	(*Object)(nil),             // 32: cpstore.Object
+	(*Stripe)(nil),             // 33: cpstore.Stripe
+	(*Part)(nil),               // 34: cpstore.Part
+	(*Upload)(nil),             // 35: cpstore.Upload
+	(*LookupRoute)(nil),        // 36: cpstore.LookupRoute
 }
 var file_shard_proto_depIdxs = []int32{
 	2,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
@@ -2108,31 +2390,35 @@ var file_shard_proto_depIdxs = []int32{
 	20, // 16: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
 	21, // 17: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
 	17, // 18: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
-	24, // 19: cpstore.CommandResult.error:type_name -> cpstore.Error
-	25, // 20: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	23, // 21: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
-	26, // 22: cpstore.Commit.write:type_name -> cpstore.Write
-	27, // 23: cpstore.Commit.condition:type_name -> cpstore.Condition
-	28, // 24: cpstore.Commit.object:type_name -> cpstore.Object
-	29, // 25: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	30, // 26: cpstore.Commit.parts:type_name -> cpstore.Part
-	26, // 27: cpstore.Delete.write:type_name -> cpstore.Write
-	27, // 28: cpstore.Delete.condition:type_name -> cpstore.Condition
-	26, // 29: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	31, // 30: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	29, // 31: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	30, // 32: cpstore.FinishPart.part:type_name -> cpstore.Part
-	29, // 33: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	0,  // 34: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
-	28, // 35: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	29, // 36: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	30, // 37: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	32, // 38: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	22, // 19: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
+	23, // 20: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
+	24, // 21: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
+	28, // 22: cpstore.CommandResult.error:type_name -> cpstore.Error
+	29, // 23: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	27, // 24: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	30, // 25: cpstore.Commit.write:type_name -> cpstore.Write
+	31, // 26: cpstore.Commit.condition:type_name -> cpstore.Condition
+	32, // 27: cpstore.Commit.object:type_name -> cpstore.Object
+	33, // 28: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	34, // 29: cpstore.Commit.parts:type_name -> cpstore.Part
+	30, // 30: cpstore.Delete.write:type_name -> cpstore.Write
+	31, // 31: cpstore.Delete.condition:type_name -> cpstore.Condition
+	30, // 32: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	35, // 33: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	33, // 34: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	34, // 35: cpstore.FinishPart.part:type_name -> cpstore.Part
+	33, // 36: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	25, // 37: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	0,  // 38: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
+	32, // 39: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	33, // 40: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	34, // 41: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	36, // 42: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -2161,6 +2447,9 @@ func file_shard_proto_init() {
 		(*Command_FenceDisks)(nil),
 		(*Command_AcknowledgeDeletes)(nil),
 		(*Command_SyncBucket)(nil),
+		(*Command_IndexAttempts)(nil),
+		(*Command_CompactIndex)(nil),
+		(*Command_RecordAudits)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2168,7 +2457,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,7 +36,12 @@ func (r *reader) findOwner(attemptID []byte) *row.Attempt {
 	return attempt
 }
 
-func (t *transaction) saveAttempt(attempt *row.Attempt) {
+// saveAttempt accepts an original attempt.
+func (t *transaction) saveAttempt(attempt *row.Attempt) { t.replaceAttempt(nil, attempt) }
+
+// replaceAttempt writes the row of an original attempt. previous is its present row, or nil.
+func (t *transaction) replaceAttempt(previous, attempt *row.Attempt) {
+	t.updateIndex(previous, attempt)
 	attemptID := attempt.Stripe.AttemptId
 	attempt.Stripe.AttemptId = nil
 	t.setAttemptRow(attemptID, attempt)
@@ -113,6 +118,7 @@ func (t *transaction) queueAttemptDeletion(attempt *row.Attempt) {
 	if attempt == nil {
 		return
 	}
+	t.updateIndex(attempt, nil)
 	t.queueStripeDeletion(attempt.Stripe)
 	for _, retired := range attempt.RetiredCopies {
 		t.queueDelete(retired.DiskId, retired.FragmentId)

@@ -15,6 +15,7 @@ import (
 
 func newBenchmarkReplica(b *testing.B) *replica {
 	r := &replica{t: b, db: openDatabase(b, 64<<20), nowUnixMs: testStartUnixMs, cachedRowCount: 1 << 18}
+	r.revision = protocol.LatestRevision
 	r.reload()
 	r.applyTick(0)
 	return r
@@ -127,16 +128,12 @@ func (r *replica) measureTables(b *testing.B, tables ...table) (total float64) {
 
 // BenchmarkStoredBytes measures one replica's disk space, with random IDs, checksums and disks, and 47-byte keys.
 func BenchmarkStoredBytes(b *testing.B) {
-	const rowCount, diskCount, commitIntervalMs = 100_000, 2880, 6
+	const rowCount, commitIntervalMs = 100_000, 6
 	newStripe := func(r *replica, key string, dataCount, parityCount int) *protocol.Stripe {
 		r.nowUnixMs += commitIntervalMs
 		id := protocol.NewAttemptID(testBucketID, protocol.HashKey(testBucketID, key), time.UnixMilli(r.nowUnixMs))
-		stripe := &protocol.Stripe{AttemptId: id[:], Size: 64 << 10, DataFragmentCount: uint32(dataCount)}
-		for len(stripe.DiskIds) < dataCount+parityCount {
-			if diskID := 1 + rand.Uint32N(diskCount); !slices.Contains(stripe.DiskIds, diskID) {
-				stripe.DiskIds, stripe.Checksums = append(stripe.DiskIds, diskID), append(stripe.Checksums, rand.Uint64())
-			}
-		}
+		stripe := &protocol.Stripe{AttemptId: id[:], Size: 64 << 10}
+		placeRandomly(stripe, dataCount, parityCount)
 		return stripe
 	}
 	b.Run("small-2+3", func(b *testing.B) {

@@ -117,6 +117,7 @@ func (t *transaction) applyFenceDisks(fence *protocol.FenceDisks) {
 		fenceDisk(diskID, protocol.State_STATE_REMOVED)
 		t.dropDeletes(diskID, math.MaxUint64)
 	}
+	t.dropAudits(fence.RemovedDiskIds)
 }
 
 // ReadDeleteQueue returns the concatenated IDs of a disk's oldest dead

@@ -265,6 +265,23 @@ func (m *model) checkInvariants() {
 		}
 	}
 	require.Len(m.t, m.objects, int(m.shard.GetStats().ObjectCount))
+	m.requireConsistentIndex()
+}
+
+// sendIndexCommand sends one of the commands that maintain the index by disk and the state of audits.
+func (m *model) sendIndexCommand() {
+	if m.revision == protocol.Revision0 {
+		m.rapidT.Skip("the index needs Revision1")
+	}
+	unixMs := m.nowUnixMs - drawElement(m, "age", []int64{testYearMs, testLeaseMs, 1000, 0, -1})
+	diskID := drawElement(m, "disk", testDiskIDs)
+	audited := []*protocol.AuditedDisk{{DiskId: diskID, OpenCount: m.index}}
+	m.sendCommand(drawElement(m, "command", []*protocol.Command{
+		newCommand("", &protocol.RecordAudits{AuditedDisks: audited, ClearedDiskIds: []uint32{1}}),
+		newCommand("", &protocol.RecordAudits{SuspectDiskIds: []uint32{diskID}}),
+		newCommand("", &protocol.CompactIndex{DiskId: diskID, FirstUnixMs: unixMs}),
+		newCommand("", &protocol.IndexAttempts{EndUnixMs: unixMs}),
+	}))
 }
 
 func (m *model) listActions() map[string]func() {
@@ -280,6 +297,7 @@ func (m *model) listActions() map[string]func() {
 		"extendRead": func() { m.extendRead(drawElement(m, "read", m.reads)) },
 		"collect":    func() { m.receiveDeletes(m.drainDeletes()) },
 		"upgrade":    func() { m.revision = protocol.LatestRevision },
+		"index":      m.sendIndexCommand,
 		"bucket":     m.advanceBucketLifecycle,
 		"tick": func() {
 			m.advanceTime(drawElement(m, "duration", []uint64{testRetentionMs, testLeaseMs, 3000, 1000, 10}))

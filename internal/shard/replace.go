@@ -51,18 +51,40 @@ func (t *transaction) applyReplaceFragments(replace *protocol.ReplaceFragments) 
 		t.recordDeadAttempt(replace.AttemptId)
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "stripe %x no longer has the expected locations", originalID)
 	}
+	previous := attempt.CloneVT()
 	for _, fragmentIndex := range replace.FragmentIndexes {
 		fragmentID := attempt.Stripe.FragmentID(int(fragmentIndex))
 		attempt.RetiredCopies = append(attempt.RetiredCopies, &row.Copy{FragmentId: fragmentID[:], DiskId: attempt.Stripe.DiskIds[fragmentIndex], RetiredIndex: t.index})
 	}
 	t.queueGarbage(t.index, &row.Garbage{AttemptId: originalID})
 	attempt.Stripe = RelocateFragments(attempt.Stripe, replace)
-	t.saveAttempt(attempt)
-	t.setAttemptRow(replace.AttemptId, &row.Attempt{OriginalAttemptId: originalID})
+	t.replaceAttempt(previous, attempt)
+	if t.getRevision() == protocol.Revision0 {
+		t.setAttemptRow(replace.AttemptId, &row.Attempt{OriginalAttemptId: originalID})
+	} else {
+		t.saveRepairAttempts(previous, attempt)
+	}
 	if attempt.Key != "" {
 		t.updateEmbeddedStripe(attempt)
 	}
 	return nil
+}
+
+// saveRepairAttempts writes the row of each repair attempt whose referenced fragments differ between
+// previous and next, two states of an original attempt's row.
+func (t *transaction) saveRepairAttempts(previous, next *row.Attempt) {
+	for _, id := range listRepairAttempts(next) {
+		entries := appendIndexEntries(nil, id, next)
+		if slices.Equal(entries, appendIndexEntries(nil, id, previous)) {
+			continue
+		}
+		repair := &row.Attempt{OriginalAttemptId: next.Stripe.AttemptId}
+		for _, entry := range entries {
+			fragment := &row.IndexedFragment{DiskId: entry.diskID, Hash: entry.Hash}
+			repair.IndexedFragments = append(repair.IndexedFragments, fragment)
+		}
+		t.setAttemptRow(id[:], repair)
+	}
 }
 
 // updateEmbeddedStripe updates the version row's copy of a stripe. The copy in a
@@ -84,16 +106,16 @@ func (t *transaction) queueRetiredCopyDeletion(attemptID []byte, retiredIndex ui
 	if attempt == nil {
 		return
 	}
-	previousIDs := listRepairAttempts(attempt)
+	previous := attempt.CloneVT()
 	attempt.RetiredCopies = slices.DeleteFunc(attempt.RetiredCopies, func(retired *row.Copy) bool {
 		if retired.RetiredIndex == retiredIndex {
 			t.queueDelete(retired.DiskId, retired.FragmentId)
 		}
 		return retired.RetiredIndex == retiredIndex
 	})
-	t.saveAttempt(attempt)
+	t.replaceAttempt(previous, attempt)
 	remainingIDs := listRepairAttempts(attempt)
-	for _, id := range previousIDs {
+	for _, id := range listRepairAttempts(previous) {
 		if !slices.Contains(remainingIDs, id) {
 			t.dropAttempt(id[:])
 		}

@@ -337,6 +337,7 @@ func (r *replica) requireNoLeak() []fragmentCopy {
 	r.t.Helper()
 	r.advanceTime(2 * pastRetentionMs)
 	copies := r.drainDeletes()
-	require.Empty(r.t, r.dumpRows(tableState, tableBuckets, tableFencedDisks, tableTombstones))
+	r.compactIndex()
+	require.Empty(r.t, r.dumpRows(tableState, tableBuckets, tableFencedDisks, tableTombstones, tableDiskAudits))
 	return copies
 }

@@ -18,6 +18,16 @@ type StripeRecord struct {
 	RetiredDiskIDs []uint32
 }
 
+// newStripeRecord takes ownership of attemptID and attempt.
+func newStripeRecord(attemptID []byte, attempt *row.Attempt) StripeRecord {
+	attempt.Stripe.AttemptId = attemptID
+	record := StripeRecord{Stripe: attempt.Stripe}
+	for _, retired := range attempt.RetiredCopies {
+		record.RetiredDiskIDs = append(record.RetiredDiskIDs, retired.DiskId)
+	}
+	return record
+}
+
 // ScanStripes reads up to limit attempts, starting at cursor (nil at first), and
 // returns their stripes and the next cursor (nil at the end). Stripes never move
 // between keys, so a complete scan returns each one that exists throughout it.
@@ -29,12 +39,7 @@ func (s *Shard) ScanStripes(db *pebble.DB, cursor []byte, limit int) (records []
 				return attemptID, nil
 			}
 			if r.decodeRow(key, value, attempt) && attempt.Stripe != nil {
-				attempt.Stripe.AttemptId = attemptID
-				record := StripeRecord{Stripe: attempt.Stripe}
-				for _, retired := range attempt.RetiredCopies {
-					record.RetiredDiskIDs = append(record.RetiredDiskIDs, retired.DiskId)
-				}
-				records = append(records, record)
+				records = append(records, newStripeRecord(attemptID, attempt))
 			}
 		}
 		return nil, nil

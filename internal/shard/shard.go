@@ -57,6 +57,8 @@ type Stats struct {
 	DeleteQueues map[uint32]DeleteQueue
 	// FencedDisks maps a disk ID to STATE_DRAINING or STATE_REMOVED.
 	FencedDisks map[uint32]protocol.State
+	// DiskAudits holds what RecordAudits has recorded, by disk ID.
+	DiskAudits map[uint32]DiskAudit
 
 	// sealStates omits zero values, and undecidedSeals is its subset with isUndecided.
 	sealStates     map[uint32]sealState
@@ -78,7 +80,7 @@ type Shard struct {
 	// The remaining fields cache rows, and include entries that are not yet published.
 	state   *row.State
 	buckets map[uint32]*row.Bucket
-	// stats shares FencedDisks and the seal states with published, so they are copied before a change.
+	// stats shares FencedDisks, DiskAudits and the seal states with published, so they are copied before a change.
 	stats                  Stats
 	deleteQueues           map[uint32]DeleteQueue
 	hasDeleteQueuesChanged bool
@@ -116,6 +118,7 @@ func (s *Shard) Load(source pebble.Reader) error {
 	s.recentAttempts, s.recentWrites = loadRecentIDs(r, tableAttempts, tableDeadAttempts), loadRecentIDs(r, tableOutcomesV7)
 	s.loadBuckets(r)
 	s.loadDisks(r)
+	s.loadAudits(r)
 	if r.err != nil {
 		return fmt.Errorf("load shard %d: %w", s.id, r.err)
 	}
@@ -154,6 +157,9 @@ type transaction struct {
 	result  *protocol.CommandResult
 	// deletes holds, per disk, the concatenated IDs of the fragments that the entry queued for deletion.
 	deletes map[uint32][]byte
+	// indexRowCount makes the keys of the entry's index rows distinct. indexRowBuffer is reused for their values.
+	indexRowCount  uint32
+	indexRowBuffer []byte
 }
 
 // Apply executes a marshalled protocol.Command and returns a *protocol.CommandResult.
@@ -231,6 +237,12 @@ func (t *transaction) dispatchCommand() *protocol.Error {
 		t.applyTick(operation.Tick)
 	case *protocol.Command_FenceDisks:
 		t.applyFenceDisks(operation.FenceDisks)
+	case *protocol.Command_IndexAttempts:
+		t.applyIndexAttempts(operation.IndexAttempts.EndUnixMs)
+	case *protocol.Command_CompactIndex:
+		t.applyCompactIndex(operation.CompactIndex)
+	case *protocol.Command_RecordAudits:
+		t.applyRecordAudits(operation.RecordAudits)
 	case *protocol.Command_AcknowledgeDeletes:
 		for index, diskID := range operation.AcknowledgeDeletes.DiskIds {
 			t.dropDeletes(diskID, operation.AcknowledgeDeletes.Sequences[index])

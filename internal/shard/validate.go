@@ -32,6 +32,8 @@ func ValidateCommand(command *protocol.Command) error {
 	case *protocol.Command_SealBucket, *protocol.Command_UnsealBucket, *protocol.Command_SyncBucket,
 		*protocol.Command_FenceDisks:
 		return nil
+	case *protocol.Command_IndexAttempts, *protocol.Command_CompactIndex, *protocol.Command_RecordAudits:
+		return validateIndexCommand(command)
 	case *protocol.Command_Tick:
 		return validateTick(operation.Tick)
 	case *protocol.Command_AcknowledgeDeletes:
@@ -41,6 +43,16 @@ func ValidateCommand(command *protocol.Command) error {
 		return nil
 	}
 	return cmp.Or(validateKeyOperation(command), protocol.ValidateKey(command.GetKey()))
+}
+
+func validateIndexCommand(command *protocol.Command) error {
+	if command.Revision < protocol.Revision1 {
+		return newInvalidError("command has revision %d, expected at least %d", command.Revision, protocol.Revision1)
+	}
+	return cmp.Or(
+		protocol.ValidateIssueTime("end_unix_ms", command.GetIndexAttempts().GetEndUnixMs()),
+		protocol.ValidateIssueTime("first_unix_ms", command.GetCompactIndex().GetFirstUnixMs()),
+	)
 }
 
 func validateKeyOperation(command *protocol.Command) error {

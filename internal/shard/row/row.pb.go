@@ -48,8 +48,11 @@ type State struct {
 	ClockWindow *ClockWindow `protobuf:"bytes,20,opt,name=clock_window,json=clockWindow,proto3" json:"clock_window,omitempty"`
 	// The highest FenceDisks.min_placement_epoch.
 	MinPlacementEpoch uint64 `protobuf:"varint,30,opt,name=min_placement_epoch,json=minPlacementEpoch,proto3" json:"min_placement_epoch,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The index by disk covers the attempts whose ID is below this, an attempt ID or a prefix of at least 6 bytes.
+	// Empty while it covers none.
+	IndexWatermark []byte `protobuf:"bytes,40,opt,name=index_watermark,json=indexWatermark,proto3" json:"index_watermark,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -185,6 +188,13 @@ func (x *State) GetMinPlacementEpoch() uint64 {
 		return x.MinPlacementEpoch
 	}
 	return 0
+}
+
+func (x *State) GetIndexWatermark() []byte {
+	if x != nil {
+		return x.IndexWatermark
+	}
+	return nil
 }
 
 // ClockWindow holds the lowest offset, clock_unix_ms minus shard_time_ms, in each of two consecutive periods.
@@ -487,7 +497,7 @@ func (x *Version) GetTagsRevision() uint64 {
 	return 0
 }
 
-// Attempt is an accepted attempt. A repair attempt has original_attempt_id only.
+// Attempt is an accepted attempt. A repair attempt has only the fields from original_attempt_id on.
 type Attempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without attempt_id, which is in the row's key.
@@ -497,8 +507,10 @@ type Attempt struct {
 	// Copies that repair replaced and that readers may still use.
 	RetiredCopies     []*Copy `protobuf:"bytes,3,rep,name=retired_copies,json=retiredCopies,proto3" json:"retired_copies,omitempty"`
 	OriginalAttemptId []byte  `protobuf:"bytes,4,opt,name=original_attempt_id,json=originalAttemptId,proto3" json:"original_attempt_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From Revision1: the attempt's fragments that the stripe references, so that indexing need not read the original.
+	IndexedFragments []*IndexedFragment `protobuf:"bytes,40,rep,name=indexed_fragments,json=indexedFragments,proto3" json:"indexed_fragments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -559,6 +571,119 @@ func (x *Attempt) GetOriginalAttemptId() []byte {
 	return nil
 }
 
+func (x *Attempt) GetIndexedFragments() []*IndexedFragment {
+	if x != nil {
+		return x.IndexedFragments
+	}
+	return nil
+}
+
+type IndexedFragment struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	DiskId uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	// Fingerprint.Hash.
+	Hash          uint32 `protobuf:"fixed32,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexedFragment) Reset() {
+	*x = IndexedFragment{}
+	mi := &file_row_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexedFragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexedFragment) ProtoMessage() {}
+
+func (x *IndexedFragment) ProtoReflect() protoreflect.Message {
+	mi := &file_row_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexedFragment.ProtoReflect.Descriptor instead.
+func (*IndexedFragment) Descriptor() ([]byte, []int) {
+	return file_row_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *IndexedFragment) GetDiskId() uint32 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *IndexedFragment) GetHash() uint32 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+type DiskAudit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Disk.open_count after which the disk has been audited.
+	OpenCount     uint64 `protobuf:"varint,1,opt,name=open_count,json=openCount,proto3" json:"open_count,omitempty"`
+	IsSuspect     bool   `protobuf:"varint,2,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskAudit) Reset() {
+	*x = DiskAudit{}
+	mi := &file_row_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskAudit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskAudit) ProtoMessage() {}
+
+func (x *DiskAudit) ProtoReflect() protoreflect.Message {
+	mi := &file_row_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskAudit.ProtoReflect.Descriptor instead.
+func (*DiskAudit) Descriptor() ([]byte, []int) {
+	return file_row_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DiskAudit) GetOpenCount() uint64 {
+	if x != nil {
+		return x.OpenCount
+	}
+	return 0
+}
+
+func (x *DiskAudit) GetIsSuspect() bool {
+	if x != nil {
+		return x.IsSuspect
+	}
+	return false
+}
+
 type Copy struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FragmentId []byte                 `protobuf:"bytes,1,opt,name=fragment_id,json=fragmentId,proto3" json:"fragment_id,omitempty"`
@@ -571,7 +696,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_row_proto_msgTypes[6]
+	mi := &file_row_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +708,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[6]
+	mi := &file_row_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +721,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{6}
+	return file_row_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Copy) GetFragmentId() []byte {
@@ -633,7 +758,7 @@ type Garbage struct {
 
 func (x *Garbage) Reset() {
 	*x = Garbage{}
-	mi := &file_row_proto_msgTypes[7]
+	mi := &file_row_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +770,7 @@ func (x *Garbage) String() string {
 func (*Garbage) ProtoMessage() {}
 
 func (x *Garbage) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[7]
+	mi := &file_row_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +783,7 @@ func (x *Garbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Garbage.ProtoReflect.Descriptor instead.
 func (*Garbage) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{7}
+	return file_row_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Garbage) GetVersion() *Version {
@@ -694,7 +819,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_row_proto_msgTypes[8]
+	mi := &file_row_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +831,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[8]
+	mi := &file_row_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +844,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{8}
+	return file_row_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outcome) GetOutcome() *protocol.Outcome {
@@ -757,7 +882,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_row_proto_msgTypes[9]
+	mi := &file_row_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +894,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[9]
+	mi := &file_row_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +907,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{9}
+	return file_row_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Upload) GetUpload() *protocol.Upload {
@@ -827,7 +952,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_row_proto_msgTypes[10]
+	mi := &file_row_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +964,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[10]
+	mi := &file_row_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +977,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{10}
+	return file_row_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -898,7 +1023,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_row_proto_msgTypes[11]
+	mi := &file_row_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1035,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[11]
+	mi := &file_row_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1048,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{11}
+	return file_row_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Timer) GetBucketId() uint32 {
@@ -971,7 +1096,7 @@ type ClosedUpload struct {
 
 func (x *ClosedUpload) Reset() {
 	*x = ClosedUpload{}
-	mi := &file_row_proto_msgTypes[12]
+	mi := &file_row_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1108,7 @@ func (x *ClosedUpload) String() string {
 func (*ClosedUpload) ProtoMessage() {}
 
 func (x *ClosedUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[12]
+	mi := &file_row_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1121,7 @@ func (x *ClosedUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedUpload.ProtoReflect.Descriptor instead.
 func (*ClosedUpload) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{12}
+	return file_row_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClosedUpload) GetIsAborted() bool {
@@ -1010,7 +1135,7 @@ var File_row_proto protoreflect.FileDescriptor
 
 const file_row_proto_rawDesc = "" +
 	"\n" +
-	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\"\xe6\x04\n" +
+	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\"\x8f\x05\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1028,7 +1153,8 @@ const file_row_proto_rawDesc = "" +
 	"\x10release_position\x18\f \x01(\fR\x0freleasePosition\x12\"\n" +
 	"\rhas_more_work\x18\r \x01(\bR\vhasMoreWork\x12;\n" +
 	"\fclock_window\x18\x14 \x01(\v2\x18.cpstore.row.ClockWindowR\vclockWindow\x12.\n" +
-	"\x13min_placement_epoch\x18\x1e \x01(\x04R\x11minPlacementEpoch\"\xb1\x01\n" +
+	"\x13min_placement_epoch\x18\x1e \x01(\x04R\x11minPlacementEpoch\x12'\n" +
+	"\x0findex_watermark\x18( \x01(\fR\x0eindexWatermark\"\xb1\x01\n" +
 	"\vClockWindow\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x04R\astartMs\x12\"\n" +
 	"\rmin_offset_ms\x18\x02 \x01(\x03R\vminOffsetMs\x123\n" +
@@ -1052,12 +1178,21 @@ const file_row_proto_rawDesc = "" +
 	"\x06stripe\x18\x03 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x04 \x01(\x04R\tcontentId\x12#\n" +
-	"\rtags_revision\x18\x05 \x01(\x04R\ftagsRevision\"\xae\x01\n" +
+	"\rtags_revision\x18\x05 \x01(\x04R\ftagsRevision\"\xf9\x01\n" +
 	"\aAttempt\x12'\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x128\n" +
 	"\x0eretired_copies\x18\x03 \x03(\v2\x11.cpstore.row.CopyR\rretiredCopies\x12.\n" +
-	"\x13original_attempt_id\x18\x04 \x01(\fR\x11originalAttemptId\"e\n" +
+	"\x13original_attempt_id\x18\x04 \x01(\fR\x11originalAttemptId\x12I\n" +
+	"\x11indexed_fragments\x18( \x03(\v2\x1c.cpstore.row.IndexedFragmentR\x10indexedFragments\">\n" +
+	"\x0fIndexedFragment\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\aR\x04hash\"I\n" +
+	"\tDiskAudit\x12\x1d\n" +
+	"\n" +
+	"open_count\x18\x01 \x01(\x04R\topenCount\x12\x1d\n" +
+	"\n" +
+	"is_suspect\x18\x02 \x01(\bR\tisSuspect\"e\n" +
 	"\x04Copy\x12\x1f\n" +
 	"\vfragment_id\x18\x01 \x01(\fR\n" +
 	"fragmentId\x12\x17\n" +
@@ -1107,7 +1242,7 @@ func file_row_proto_rawDescGZIP() []byte {
 	return file_row_proto_rawDescData
 }
 
-var file_row_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_row_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_row_proto_goTypes = []any{
 	(*State)(nil),            // 0: cpstore.row.State
 	(*ClockWindow)(nil),      // 1: cpstore.row.ClockWindow
@@ -1115,33 +1250,36 @@ var file_row_proto_goTypes = []any{
 	(*Bucket)(nil),           // 3: cpstore.row.Bucket
 	(*Version)(nil),          // 4: cpstore.row.Version
 	(*Attempt)(nil),          // 5: cpstore.row.Attempt
-	(*Copy)(nil),             // 6: cpstore.row.Copy
-	(*Garbage)(nil),          // 7: cpstore.row.Garbage
-	(*Outcome)(nil),          // 8: cpstore.row.Outcome
-	(*Upload)(nil),           // 9: cpstore.row.Upload
-	(*Part)(nil),             // 10: cpstore.row.Part
-	(*Timer)(nil),            // 11: cpstore.row.Timer
-	(*ClosedUpload)(nil),     // 12: cpstore.row.ClosedUpload
-	(*protocol.Object)(nil),  // 13: cpstore.Object
-	(*protocol.Stripe)(nil),  // 14: cpstore.Stripe
-	(*protocol.Outcome)(nil), // 15: cpstore.Outcome
-	(*protocol.Upload)(nil),  // 16: cpstore.Upload
+	(*IndexedFragment)(nil),  // 6: cpstore.row.IndexedFragment
+	(*DiskAudit)(nil),        // 7: cpstore.row.DiskAudit
+	(*Copy)(nil),             // 8: cpstore.row.Copy
+	(*Garbage)(nil),          // 9: cpstore.row.Garbage
+	(*Outcome)(nil),          // 10: cpstore.row.Outcome
+	(*Upload)(nil),           // 11: cpstore.row.Upload
+	(*Part)(nil),             // 12: cpstore.row.Part
+	(*Timer)(nil),            // 13: cpstore.row.Timer
+	(*ClosedUpload)(nil),     // 14: cpstore.row.ClosedUpload
+	(*protocol.Object)(nil),  // 15: cpstore.Object
+	(*protocol.Stripe)(nil),  // 16: cpstore.Stripe
+	(*protocol.Outcome)(nil), // 17: cpstore.Outcome
+	(*protocol.Upload)(nil),  // 18: cpstore.Upload
 }
 var file_row_proto_depIdxs = []int32{
 	2,  // 0: cpstore.row.State.cursors:type_name -> cpstore.row.Cursor
 	1,  // 1: cpstore.row.State.clock_window:type_name -> cpstore.row.ClockWindow
-	13, // 2: cpstore.row.Version.object:type_name -> cpstore.Object
-	14, // 3: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
-	14, // 4: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
-	6,  // 5: cpstore.row.Attempt.retired_copies:type_name -> cpstore.row.Copy
-	4,  // 6: cpstore.row.Garbage.version:type_name -> cpstore.row.Version
-	15, // 7: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
-	16, // 8: cpstore.row.Upload.upload:type_name -> cpstore.Upload
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	15, // 2: cpstore.row.Version.object:type_name -> cpstore.Object
+	16, // 3: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
+	16, // 4: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
+	8,  // 5: cpstore.row.Attempt.retired_copies:type_name -> cpstore.row.Copy
+	6,  // 6: cpstore.row.Attempt.indexed_fragments:type_name -> cpstore.row.IndexedFragment
+	4,  // 7: cpstore.row.Garbage.version:type_name -> cpstore.row.Version
+	17, // 8: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
+	18, // 9: cpstore.row.Upload.upload:type_name -> cpstore.Upload
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_row_proto_init() }
@@ -1155,7 +1293,7 @@ func file_row_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_row_proto_rawDesc), len(file_row_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,99 @@
+package shard
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+var indexedStripeCount = flag.Int("indexed-stripes", 300_000, "the number of stripes in BenchmarkIndex")
+
+const fleetDiskCount = 2880
+
+// placeRandomly gives stripe random checksums and random disks of the fleet.
+func placeRandomly(stripe *protocol.Stripe, dataCount, parityCount int) {
+	stripe.DataFragmentCount = uint32(dataCount)
+	stripe.DiskIds = nil
+	stripe.Checksums = nil
+	for len(stripe.DiskIds) < dataCount+parityCount {
+		diskID := 1 + rand.Uint32N(fleetDiskCount)
+		if !slices.Contains(stripe.DiskIds, diskID) {
+			stripe.DiskIds = append(stripe.DiskIds, diskID)
+			stripe.Checksums = append(stripe.Checksums, rand.Uint64())
+		}
+	}
+}
+
+// applyCommands applies count commands in batches, and returns the time without their encoding.
+func (r *replica) applyCommands(count int, newCommand func(key string) *protocol.Command) (duration time.Duration) {
+	var entries [][]byte
+	for index := range count {
+		entries = append(entries, r.encodeCommand(newCommand(fmt.Sprintf("runs/2027/sample-%08d.bai", index))))
+		if (len(entries) == 32) || (index == count-1) {
+			duration += measureDuration(func() { r.applyEntries(entries...) })
+			entries = entries[:0]
+		}
+	}
+	return duration
+}
+
+func measureDuration(action func()) time.Duration {
+	start := time.Now()
+	action()
+	return time.Since(start)
+}
+
+// BenchmarkIndex measures one shard of the fleet, whose stripes were issued a second apart on average.
+func BenchmarkIndex(b *testing.B) {
+	for _, dataCount := range []int{2, 8} {
+		b.Run(fmt.Sprintf("%d+3", dataCount), func(b *testing.B) {
+			r := newBenchmarkReplica(b)
+			count := *indexedStripeCount
+			reportPerStripe := func(name string, duration time.Duration) {
+				b.ReportMetric(float64(duration)/float64(count), name+"-ns/stripe")
+			}
+			reportPerStripe("commit", r.applyCommands(count, func(key string) *protocol.Command {
+				r.nowUnixMs += rand.Int64N(2000)
+				put := r.newPut(key)
+				placeRandomly(put.GetCommit().Stripe, dataCount, 3)
+				return put
+			}))
+			reportPerStripe("index", measureDuration(func() { r.indexAttempts(r.nowUnixMs + 1) }))
+			b.ReportMetric(r.measureTables(b, indexTables[:]...)/float64(count), "uncompacted-B/stripe")
+			reportPerStripe("compact", measureDuration(func() { r.compactIndex() }))
+			b.ReportMetric(r.measureTables(b, indexTables[:]...)/float64(count), "B/stripe")
+			r.measureIndexQueries(b)
+
+			count /= 10
+			r.applyCommands(count, r.newDelete)
+			reportPerStripe("reclaim", measureDuration(func() { r.advanceTime(pastLeaseMs) }))
+		})
+	}
+}
+
+func (r *replica) measureIndexQueries(b *testing.B) {
+	serverDiskIDs := []uint32{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}
+	rejectAll := func([]DiskReference) bool { return false }
+	for name, query := range map[string]func(){
+		"count-disk":   func() { r.scanDisks(serverDiskIDs[:1], rejectAll, 1024) },
+		"count-server": func() { r.scanDisks(serverDiskIDs, rejectAll, 1024) },
+		"read-disk":    func() { r.scanDisks(serverDiskIDs[:1], nil, 1024) },
+		"digest-disk":  func() { r.computeDigest(1, 0, r.nowUnixMs) },
+		"read-all": func() {
+			for cursor := []byte{}; cursor != nil; {
+				var err error
+				_, cursor, err = r.shard.ScanStripes(r.db, cursor, 1024)
+				require.NoError(b, err)
+			}
+		},
+	} {
+		b.ReportMetric(measureDuration(query).Seconds()*1000, name+"-ms")
+	}
+}
