@@ -198,6 +198,22 @@ func BenchmarkRead(b *testing.B) {
 	b.ReportMetric(float64(declinedCount)/float64(b.N), "declined/op")
 }
 
+// BenchmarkScanUnconfirmed lists a few unconfirmed fragments among many that were confirmed since the last checkpoint.
+func BenchmarkScanUnconfirmed(b *testing.B) {
+	const confirmedCount, unconfirmedCount = 60_000, 500
+	store := openBenchmarkStores(b, 1)[0]
+	fragments := newFragments(confirmedCount+unconfirmedCount, 1)
+	for batch := range slices.Chunk(fragments, 1024) {
+		require.NoError(b, errors.Join(writeAll(store, batch...)...))
+	}
+	require.NoError(b, store.Confirm(listIDs(fragments[:confirmedCount]...), store.GetUptime()+1))
+	for b.Loop() {
+		unconfirmed, _, err := store.ScanUnconfirmed(nil, confirmedCount)
+		require.NoError(b, err)
+		require.Len(b, unconfirmed, unconfirmedCount)
+	}
+}
+
 // BenchmarkIndexLookup reads random entries of an index that is far larger than its caches.
 func BenchmarkIndexLookup(b *testing.B) {
 	const entryCount = 160 * checkpointEntryCount

@@ -46,8 +46,8 @@ type checkpointState struct {
 // checkpoint is a consistent copy of the index's changes.
 type checkpoint struct {
 	state       checkpointState
-	entries     entryMap
-	unconfirmed uptimeMap
+	entries     changeSet[entry]
+	unconfirmed changeSet[Uptime]
 	segments    map[uint32]segmentUsage
 }
 
@@ -82,7 +82,8 @@ func (x *index) loadCheckpoint(storeID uint64) error {
 }
 
 func (x *index) isCheckpointUrgentLocked() bool {
-	return max(len(x.recent), len(x.recentUnconfirmed)) >= checkpointEntryCount || x.recentBytes >= checkpointBytes
+	changeCount := max(x.recent.countChanges(), x.recentUnconfirmed.countChanges())
+	return changeCount >= checkpointEntryCount || x.recentBytes >= checkpointBytes
 }
 
 // getBacklog reports whether there is anything to checkpoint, whether that is urgent,
@@ -90,7 +91,7 @@ func (x *index) isCheckpointUrgentLocked() bool {
 func (x *index) getBacklog() (hasChanges, isUrgent, isFull bool) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	return x.hasChanges, x.isCheckpointUrgentLocked(), len(x.recent) >= maxRecentEntryCount
+	return x.hasChanges, x.isCheckpointUrgentLocked(), x.recent.countChanges() >= maxRecentEntryCount
 }
 
 // beginCheckpoint freezes the changes. The previous checkpoint must have been written.
@@ -112,9 +113,12 @@ func (x *index) beginCheckpoint() checkpoint {
 		}
 	}
 	clear(x.changedSegments)
-	x.frozen, x.recent, x.recentBytes, x.hasChanges = x.recent, entryMap{}, 0, false
+	x.recentBytes = 0
+	x.hasChanges = false
+	x.frozen = x.recent
+	x.recent = newChangeSet[entry]()
 	x.frozenUnconfirmed = x.recentUnconfirmed
-	x.recentUnconfirmed = uptimeMap{}
+	x.recentUnconfirmed = newChangeSet[Uptime]()
 	return frozen
 }
 
@@ -131,30 +135,45 @@ func (x *index) writeCheckpoint(frozen checkpoint) error {
 	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.frozen = nil
-	x.frozenUnconfirmed = nil
+	x.frozen = changeSet[entry]{}
+	x.frozenUnconfirmed = changeSet[Uptime]{}
 	x.checkpointCount++
 	return nil
 }
 
 // omitRedundantDeletions returns changes to the unconfirmed table without the deletions of rows that the database
 // lacks. That is most of them, and every scan of the table would have to skip their tombstones.
-func (x *index) omitRedundantDeletions(changes uptimeMap) (uptimeMap, error) {
-	needed := uptimeMap{}
-	for id, since := range changes {
-		isNeeded := since.isPresent()
-		if !isNeeded {
-			var err error
-			_, isNeeded, err = readRow(x.database, unconfirmedKeyPrefix, id, parseUptime)
-			if err != nil {
-				return nil, err
-			}
+func (x *index) omitRedundantDeletions(changes changeSet[Uptime]) (changeSet[Uptime], error) {
+	needed := newChangeSet[Uptime]()
+	needed.rows = changes.rows
+	for id := range changes.deletedIDs {
+		_, exists, err := readRow(x.database, unconfirmedKeyPrefix, id, parseUptime)
+		if err != nil {
+			return changeSet[Uptime]{}, err
 		}
-		if isNeeded {
-			needed[id] = since
+		if exists {
+			needed.deletedIDs[id] = struct{}{}
 		}
 	}
 	return needed, nil
+}
+
+// addChanges adds the changes of the table with keyPrefix to batch.
+func addChanges[Value rowValue](
+	batch *pebble.Batch, keyPrefix byte, changes changeSet[Value], appendValue func([]byte, Value) []byte,
+) error {
+	var err error
+	var encoded []byte
+	for id, value := range changes.rows {
+		key := encodeKey(keyPrefix, id)
+		encoded = appendValue(encoded[:0], value)
+		err = errors.Join(err, batch.Set(key[:], encoded, nil))
+	}
+	for id := range changes.deletedIDs {
+		key := encodeKey(keyPrefix, id)
+		err = errors.Join(err, batch.Delete(key[:], nil))
+	}
+	return err
 }
 
 func (c checkpoint) fillBatch(batch *pebble.Batch) error {
@@ -167,16 +186,8 @@ func (c checkpoint) fillBatch(batch *pebble.Batch) error {
 		}
 	}
 	putRow([]byte{stateKeyPrefix}, true)
-	for id, changed := range c.entries {
-		key := encodeKey(fragmentKeyPrefix, id)
-		value = appendEntry(value[:0], changed)
-		putRow(key[:], changed.isPresent())
-	}
-	for id, since := range c.unconfirmed {
-		key := encodeKey(unconfirmedKeyPrefix, id)
-		value = byteOrder.AppendUint64(value[:0], uint64(since))
-		putRow(key[:], since.isPresent())
-	}
+	err = errors.Join(err, addChanges(batch, fragmentKeyPrefix, c.entries, appendEntry))
+	err = errors.Join(err, addChanges(batch, unconfirmedKeyPrefix, c.unconfirmed, appendUptime))
 	for segmentID, usage := range c.segments {
 		value = byteOrder.AppendUint64(byteOrder.AppendUint64(value[:0], usage.fragmentCount), usage.storedBytes)
 		value = byteOrder.AppendUint32(value, usage.endPage)

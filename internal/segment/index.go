@@ -25,8 +25,6 @@ const (
 	unconfirmedKeyPrefix = 'u'
 )
 
-type entryMap = map[protocol.FragmentID]entry
-
 // segmentUsage counts a segment's live fragments.
 type segmentUsage struct {
 	fragmentCount, storedBytes uint64
@@ -49,10 +47,11 @@ type index struct {
 
 	mutex sync.RWMutex
 	// A lookup tries cache, recent, frozen and the database. recent holds the changes since
-	// the last checkpoint began, and frozen those that it is writing; deletes are zero entries.
-	cache, recent, frozen entryMap
+	// the last checkpoint began, and frozen those that it is writing.
+	cache          map[protocol.FragmentID]entry
+	recent, frozen changeSet[entry]
 	// These are recent and frozen for the unconfirmed table.
-	recentUnconfirmed, frozenUnconfirmed uptimeMap
+	recentUnconfirmed, frozenUnconfirmed changeSet[Uptime]
 	// checkpointCount grows when a checkpoint has been written, and frozen is dropped.
 	checkpointCount uint64
 	state           checkpointState
@@ -69,9 +68,9 @@ func openIndex(store *Store) (*index, error) {
 		return nil, err
 	}
 	x := &index{
-		database: database, changed: make(chan struct{}, 1), cache: entryMap{}, recent: entryMap{},
+		database: database, changed: make(chan struct{}, 1), cache: map[protocol.FragmentID]entry{},
 		segments: map[uint32]segmentUsage{}, changedSegments: map[uint32]struct{}{},
-		recentUnconfirmed: uptimeMap{}, openedAt: time.Now(),
+		recent: newChangeSet[entry](), recentUnconfirmed: newChangeSet[Uptime](), openedAt: time.Now(),
 	}
 	err = x.loadCheckpoint(store.ID())
 	if err != nil {
@@ -121,12 +120,14 @@ func (x *index) getFromMemory(id protocol.FragmentID) (found entry, isKnown bool
 }
 
 func (x *index) getLocked(id protocol.FragmentID) (entry, bool) {
-	for _, entries := range [...]entryMap{x.cache, x.recent, x.frozen} {
-		if found, isKnown := entries[id]; isKnown {
-			return found, true
-		}
+	found, isKnown := x.cache[id]
+	if !isKnown {
+		found, isKnown = x.recent.getRow(id)
 	}
-	return entry{}, false
+	if !isKnown {
+		found, isKnown = x.frozen.getRow(id)
+	}
+	return found, isKnown
 }
 
 // get returns the entry of id, which is zero if the fragment is absent.
@@ -192,11 +193,11 @@ func (x *index) apply(changes []change, end Position) {
 			x.recentBytes += uint64(c.next.size)
 			x.cacheLocked(c.id, c.next)
 		}
-		x.recent[c.id] = c.next
+		x.recent.setRow(c.id, c.next)
 		if c.isNew {
-			x.recentUnconfirmed[c.id] = uptime
+			x.recentUnconfirmed.setRow(c.id, uptime)
 		} else if !c.next.isPresent() {
-			x.recentUnconfirmed[c.id] = 0
+			x.recentUnconfirmed.setRow(c.id, 0)
 		}
 	}
 	x.state.Position = max(x.state.Position, end)

@@ -7,11 +7,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// visitPageSize is large, because each page also iterates over all changes in memory.
+// visitPageSize is large, because each page also iterates over all rows in memory.
 const visitPageSize = 32 << 10
-
-// rowValue is the value in a table that is keyed by fragment ID. In a map of changes, an absent one is a deletion.
-type rowValue interface{ isPresent() bool }
 
 type indexRow[Value rowValue] struct {
 	id    protocol.FragmentID
@@ -24,7 +21,7 @@ type tableScanner[Value rowValue] struct {
 	keyPrefix byte
 	parse     func([]byte) (Value, bool)
 	// frozen and recent point to fields of index.
-	frozen, recent *map[protocol.FragmentID]Value
+	frozen, recent *changeSet[Value]
 }
 
 func (x *index) scanEntries(start []byte, limit int) ([]indexRow[entry], []byte, error) {
@@ -98,14 +95,14 @@ func (s tableScanner[Value]) mergeChanges(
 ) ([]indexRow[Value], bool) {
 	s.index.mutex.RLock()
 	defer s.index.mutex.RUnlock()
-	for _, changes := range [...]map[protocol.FragmentID]Value{*s.frozen, *s.recent} {
+	for _, changes := range [...]changeSet[Value]{*s.frozen, *s.recent} {
 		rows = slices.DeleteFunc(rows, func(older indexRow[Value]) bool {
-			_, hasChanged := changes[older.id]
+			_, hasChanged := changes.getRow(older.id)
 			return hasChanged
 		})
-		for id, value := range changes {
+		for id, value := range changes.rows {
 			isInRange := bytes.Compare(id[:], start) >= 0 && (end == nil || bytes.Compare(id[:], end) < 0)
-			if isInRange && value.isPresent() {
+			if isInRange {
 				rows = append(rows, indexRow[Value]{id, value})
 			}
 		}

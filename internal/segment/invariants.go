@@ -23,7 +23,8 @@ func (x *index) assertChangeLocked(c change) {
 
 // assertCheckpointLocked checks that the state which a checkpoint is about to freeze is consistent.
 func (x *index) assertCheckpointLocked() {
-	invariants.Assert(x.frozen == nil, "a checkpoint begins while %d changes are being written", len(x.frozen))
+	invariants.Assert(x.frozen.rows == nil,
+		"a checkpoint begins while %d changes are being written", x.frozen.countChanges())
 	var sum segmentUsage
 	for segmentID, usage := range x.segments {
 		sum.fragmentCount += usage.fragmentCount
@@ -32,10 +33,9 @@ func (x *index) assertCheckpointLocked() {
 			"segment %d ends at page %d, after position %x", segmentID, usage.endPage, x.state.Position)
 	}
 	invariants.Assert(sum == x.total, "the segments hold %+v, but the total is %+v", sum, x.total)
-	for id, since := range x.recentUnconfirmed {
+	for id, since := range x.recentUnconfirmed.rows {
 		current, isKnown := x.getLocked(id)
-		invariants.Assert(!since.isPresent() || !isKnown || current.isPresent(),
-			"deleted fragment %s is unconfirmed", id)
+		invariants.Assert(!isKnown || current.isPresent(), "deleted fragment %s is unconfirmed", id)
 		invariants.Assert(since <= x.state.Uptime, "fragment %s has uptime %d, after %d", id, since, x.state.Uptime)
 	}
 }

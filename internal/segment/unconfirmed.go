@@ -22,6 +22,8 @@ func (u Uptime) Sub(earlier Uptime) time.Duration { return time.Duration(u-earli
 
 func (u Uptime) isPresent() bool { return u > 0 }
 
+func appendUptime(encoded []byte, u Uptime) []byte { return byteOrder.AppendUint64(encoded, uint64(u)) }
+
 func parseUptime(encoded []byte) (Uptime, bool) {
 	if len(encoded) != uptimeSize {
 		return 0, false
@@ -29,8 +31,6 @@ func parseUptime(encoded []byte) (Uptime, bool) {
 	parsed := Uptime(byteOrder.Uint64(encoded))
 	return parsed, parsed.isPresent()
 }
-
-type uptimeMap = map[protocol.FragmentID]Uptime
 
 // GetUptime returns the present Uptime.
 func (s *Store) GetUptime() Uptime { return s.index.getUptime() }
@@ -88,7 +88,7 @@ func (s *Store) updateFragments(ids []protocol.FragmentID, update func(protocol.
 func (x *index) isUnconfirmedBacklogFull() bool {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	return len(x.recentUnconfirmed) >= maxRecentEntryCount
+	return x.recentUnconfirmed.countChanges() >= maxRecentEntryCount
 }
 
 func (x *index) confirmFragment(id protocol.FragmentID, askedAt Uptime) error {
@@ -98,7 +98,7 @@ func (x *index) confirmFragment(id protocol.FragmentID, askedAt Uptime) error {
 	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.recentUnconfirmed[id] = 0
+	x.recentUnconfirmed.setRow(id, 0)
 	x.markChangedLocked()
 	return nil
 }
@@ -119,7 +119,7 @@ func (x *index) unconfirmFragment(id protocol.FragmentID) error {
 	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.recentUnconfirmed[id] = x.getUptime()
+	x.recentUnconfirmed.setRow(id, x.getUptime())
 	x.markChangedLocked()
 	return nil
 }
@@ -127,9 +127,9 @@ func (x *index) unconfirmFragment(id protocol.FragmentID) error {
 // getUnconfirmedSince returns zero for a fragment that is confirmed or absent.
 func (x *index) getUnconfirmedSince(id protocol.FragmentID) (Uptime, error) {
 	x.mutex.RLock()
-	since, isKnown := x.recentUnconfirmed[id]
+	since, isKnown := x.recentUnconfirmed.getRow(id)
 	if !isKnown {
-		since, isKnown = x.frozenUnconfirmed[id]
+		since, isKnown = x.frozenUnconfirmed.getRow(id)
 	}
 	x.mutex.RUnlock()
 	if isKnown {
@@ -166,8 +166,8 @@ func (x *index) upgradeVersion() error {
 }
 
 func (x *index) setUpgradedRow(id protocol.FragmentID, since Uptime) error {
-	x.recentUnconfirmed[id] = since
-	if len(x.recentUnconfirmed) < checkpointEntryCount {
+	x.recentUnconfirmed.setRow(id, since)
+	if x.recentUnconfirmed.countChanges() < checkpointEntryCount {
 		return nil
 	}
 	return x.writeCheckpoint(x.beginCheckpoint())
