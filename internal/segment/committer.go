@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"sync"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/invariants"
@@ -16,17 +16,22 @@ const spaceCheckBytes = 16 << 20
 
 var zeroPage [pageSize]byte
 
-// committer appends the queued fragments, with one write and one sync per commit.
+// committer appends fragments to its own segment, with one write and one sync per commit.
 // A commit begins only after the previous one is durable, which recovery relies on.
 type committer struct {
 	store *Store
 	// isRewriting marks the committer of a rewrite, which stays in one segment and may use the reserve.
 	isRewriting bool
 
-	// mutex guards file and position against reserveSegment.
-	mutex sync.Mutex
+	wake chan struct{}
+	// lane is the origin of requests, the running commit. It is nil while the committer is idle.
+	lane     *lane
+	requests []writeRequest
+	timing   commitTiming
+
 	// file is the segment of position, or nil before the first commit to it.
-	file     filesystem.DataFile
+	file filesystem.DataFile
+	// position is 0 while the committer has no open segment.
 	position Position
 	// budgetBytes may be written before the free space is measured again.
 	budgetBytes int64
@@ -39,54 +44,19 @@ type committer struct {
 	headerPages [][]byte
 	waiting     []*writeRequest
 	indexByID   map[protocol.FragmentID]int
+	// minSegmentID is at least the segment of each earlier copy of the appended fragments.
+	minSegmentID uint32
 }
 
-func newCommitter(store *Store, position Position) *committer {
-	return &committer{store: store, position: position, indexByID: map[protocol.FragmentID]int{}}
-}
-
-// reserveSegment seals the active segment, skips the next one and returns a committer for it.
-// Recovery starts at the checkpoint's position, so the maintainer must be done with it before a checkpoint begins.
-func (c *committer) reserveSegment() *committer {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.closeSegment()
-	reservedID := c.position.getSegmentID() + 1
-	c.position = newPosition(reservedID+1, 0)
-	c.store.index.apply(nil, c.position)
-	target := newCommitter(c.store, newPosition(reservedID, 0))
-	target.isRewriting = true
-	return target
-}
-
-func (c *committer) run() {
-	s := c.store
-	var requests []writeRequest
-	for isRunning := true; isRunning; {
-		select {
-		case <-s.queue.wake:
-		case <-s.isClosing:
-			isRunning = false
-		case <-s.Done():
-			isRunning = false
-		}
-		if !isRunning {
-			s.queue.close()
-		}
-		for requests = s.queue.takeCommit(requests[:0]); len(requests) > 0; requests = s.queue.takeCommit(requests[:0]) {
-			c.commit(requests)
-			clear(requests)
-		}
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.closeSegment()
+func newCommitter(store *Store) *committer {
+	return &committer{store: store, wake: make(chan struct{}, 1), indexByID: map[protocol.FragmentID]int{}}
 }
 
 // commit answers every request.
 func (c *committer) commit(requests []writeRequest) {
 	c.appended, c.waiting = c.appended[:0], c.waiting[:0]
 	clear(c.indexByID)
+	c.minSegmentID = 0
 	for i := range requests {
 		request := &requests[i]
 		if mustWait, err := c.admit(request); mustWait {
@@ -122,6 +92,7 @@ func (c *committer) admit(request *writeRequest) (mustWait bool, err error) {
 	if !existing.isPresent() {
 		c.indexByID[request.ID] = len(c.appended)
 		c.appended = append(c.appended, request)
+		c.minSegmentID = max(c.minSegmentID, request.moved.segmentID, c.store.index.boundDeletedCopy(request.ID))
 		return true, nil
 	}
 	if int(existing.size) != len(request.Data) || existing.seed != request.ChecksumSeed || !bytes.Equal(existing.table, request.ChecksumTable) {
@@ -136,11 +107,13 @@ func (c *committer) appendFragments() error {
 	if _, _, isFull := s.index.getBacklog(); isFull {
 		return s.newBacklogError()
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if !c.isRewriting && getOffset(c.position.getPage()) >= s.options.SegmentBytes {
-		c.closeSegment()
-		c.position = newPosition(c.position.getSegmentID()+1, 0)
+	isFull := !c.isRewriting && (getOffset(c.position.getPage()) >= s.options.SegmentBytes)
+	// Recovery and tombstones order the copies of a fragment by their positions.
+	if isFull || (c.position.getSegmentID() < c.minSegmentID) {
+		c.sealSegment()
+	}
+	if !c.hasSegment() {
+		c.position = s.index.openSegment()
 	}
 	if invariants.Enabled {
 		c.assertAppendOnly()
@@ -162,6 +135,7 @@ func (c *committer) appendFragments() error {
 	}
 	c.position = end
 	s.index.apply(c.changes, end)
+	c.timing.writtenBytes = size
 	s.commitCount.Add(1)
 	s.writtenBytes.Add(uint64(size))
 	return nil
@@ -169,12 +143,15 @@ func (c *committer) appendFragments() error {
 
 // writeDurably writes the commit. No fragment is acknowledged before its sync.
 func (c *committer) writeDurably(offset int64) error {
+	startTime := time.Now()
 	err := c.file.WriteVectorAt(c.vector, offset)
+	c.timing.writeDuration = time.Since(startTime)
 	isFull := filesystem.IsFull(err)
 	if err == nil {
 		err = c.file.SyncData()
 	}
 	if err == nil {
+		c.timing.syncDuration = time.Since(startTime) - c.timing.writeDuration
 		return nil
 	}
 	// After a failed sync the page cache may hold data that the device lacks, which a restart must not find.
@@ -227,6 +204,7 @@ func (c *committer) prepareSegment(size int64) error {
 		if err != nil {
 			return s.fail(err)
 		}
+		s.committers.isSpaceLow.Store(freeBytes < minParallelFreeBytes)
 		if c.budgetBytes = int64(min(freeBytes, spaceCheckBytes)); c.budgetBytes < size {
 			return s.newFullError()
 		}
@@ -243,7 +221,18 @@ func (c *committer) prepareSegment(size int64) error {
 	return nil
 }
 
-func (c *committer) closeSegment() {
+func (c *committer) hasSegment() bool { return c.position != 0 }
+
+// sealSegment makes the next commit open a new segment.
+func (c *committer) sealSegment() {
+	c.closeFile()
+	if c.hasSegment() {
+		c.store.index.sealSegment(c.position.getSegmentID())
+		c.position = 0
+	}
+}
+
+func (c *committer) closeFile() {
 	if c.file != nil {
 		// Every commit has been synced.
 		_ = c.file.Close()

@@ -30,7 +30,7 @@ func (x *index) findSparseSegment() (segmentID uint32, changedAt time.Time, isFo
 	defer x.mutex.RUnlock()
 	for candidateID, usage := range x.segments {
 		isSparse := usage.fragmentCount > 0 && int64(usage.storedBytes+usage.fragmentCount*pageSize)*compactionRatio < getOffset(usage.endPage)
-		if isSparse && candidateID < x.state.Position.getSegmentID() && (!isFound || usage.changedAt.Before(changedAt)) {
+		if isSparse && x.isSealedLocked(candidateID) && (!isFound || usage.changedAt.Before(changedAt)) {
 			segmentID, changedAt, isFound = candidateID, usage.changedAt, true
 		}
 	}
@@ -43,7 +43,7 @@ func (x *index) isCopyCheaper(segmentID uint32, garbageCount int) bool {
 	defer x.mutex.RUnlock()
 	usage := x.segments[segmentID]
 	holeCount := min(uint64(garbageCount), usage.fragmentCount+1)
-	return segmentID < x.state.Position.getSegmentID() && usage.storedBytes < holeCount*holeCostBytes &&
+	return x.isSealedLocked(segmentID) && usage.storedBytes < holeCount*holeCostBytes &&
 		int64(usage.storedBytes)*maxCopyRatio < getOffset(usage.endPage)
 }
 
@@ -126,7 +126,7 @@ func (s *Store) prepareMove(id protocol.FragmentID, moved chan<- location) (writ
 // enqueueMoves writes to the active segment.
 func (s *Store) enqueueMoves(requests []writeRequest) {
 	for _, request := range requests {
-		err := s.enqueue(request)
+		err := s.committers.enqueue(request)
 		if err != nil {
 			request.done(err)
 		}

@@ -32,7 +32,7 @@ const (
 
 var byteOrder = binary.LittleEndian
 
-// Position is a page of a segment. Positions grow in the order of writing.
+// Position is a page of a segment. A later copy of a fragment has a greater position.
 type Position uint64
 
 func newPosition(segmentID, page uint32) Position { return Position(segmentID)<<32 | Position(page) }

@@ -60,6 +60,10 @@ type index struct {
 	segments        map[uint32]segmentUsage
 	changedSegments map[uint32]struct{}
 	total           segmentUsage
+	// openSegmentIDs lists the segments that a committer may write to, in ascending order.
+	openSegmentIDs []uint32
+	// maxRemovedSegmentID is the last segment from which a copy was removed since the store opened.
+	maxRemovedSegmentID uint32
 }
 
 func openIndex(store *Store) (*index, error) {
@@ -186,6 +190,7 @@ func (x *index) apply(changes []change, end Position) {
 		if c.previous.isPresent() {
 			x.countLocked(c.previous.location, -1, now)
 			x.removalCount.Add(1)
+			x.maxRemovedSegmentID = max(x.maxRemovedSegmentID, c.previous.segmentID)
 			delete(x.cache, c.id)
 		}
 		if c.next.isPresent() {
@@ -222,12 +227,6 @@ func (x *index) markChangedLocked() {
 	x.hasChanges = true
 }
 
-func (x *index) getPosition() Position {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	return x.state.Position
-}
-
 func (x *index) getTotals() (fragmentCount, storedBytes uint64) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
@@ -244,5 +243,5 @@ func (x *index) getUsage(segmentID uint32) segmentUsage {
 func (x *index) isRemovable(segmentID uint32) bool {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	return segmentID < x.state.Position.getSegmentID() && x.segments[segmentID].fragmentCount == 0
+	return x.isSealedLocked(segmentID) && (x.segments[segmentID].fragmentCount == 0)
 }

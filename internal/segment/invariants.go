@@ -25,6 +25,10 @@ func (x *index) assertChangeLocked(c change) {
 func (x *index) assertCheckpointLocked() {
 	invariants.Assert(x.frozen.rows == nil,
 		"a checkpoint begins while %d changes are being written", x.frozen.countChanges())
+	for _, segmentID := range x.openSegmentIDs {
+		invariants.Assert(segmentID == x.state.Position.getSegmentID(),
+			"a checkpoint at position %x begins while segment %d is open", x.state.Position, segmentID)
+	}
 	var sum segmentUsage
 	for segmentID, usage := range x.segments {
 		sum.fragmentCount += usage.fragmentCount

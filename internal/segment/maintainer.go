@@ -39,7 +39,7 @@ type maintainer struct {
 	// punchedSegments have holes that may not be durable.
 	punchedSegments    map[uint32]struct{}
 	hasUnsyncedUnlinks bool
-	// activeSegmentID was being written when sealed segments were last considered for removal.
+	// activeSegmentID was the first unsealed segment when sealed segments were last considered for removal.
 	activeSegmentID uint32
 	// deleteCount counts the deletes since the database was last compacted.
 	deleteCount uint64
@@ -180,7 +180,7 @@ func (m *maintainer) prepareCheckpoint() (write func() error, err error) {
 	for _, pending := range m.garbage {
 		firstKeptLogNumber = min(firstKeptLogNumber, pending.logNumber)
 	}
-	frozen, logNumbers := s.index.beginCheckpoint(), m.log.rotate(firstKeptLogNumber)
+	frozen, logNumbers := s.committers.beginCheckpoint(), m.log.rotate(firstKeptLogNumber)
 	frozen.state.LogNumber = m.log.lastNumber
 	if invariants.Enabled {
 		m.assertLogsAreObsolete(logNumbers)

@@ -52,7 +52,7 @@ func (m *maintainer) addGarbage(dead location, logNumber uint32) *garbage {
 func (m *maintainer) reclaimNow(isSelected func(*garbage) bool) error {
 	index := m.store.index
 	// A segment whose fragments died while it was active has no garbage left when it is sealed.
-	for ; m.activeSegmentID < index.getPosition().getSegmentID(); m.activeSegmentID++ {
+	for ; m.activeSegmentID < index.getFirstUnsealedID(); m.activeSegmentID++ {
 		if index.isRemovable(m.activeSegmentID) {
 			if err := m.reclaimSegment(m.activeSegmentID); err != nil {
 				return err

@@ -32,8 +32,8 @@ func (m *maintainer) rewriteSegments() error {
 	if len(sourceIDs) == 0 {
 		return nil
 	}
-	target := m.store.committer.reserveSegment()
-	defer target.closeSegment()
+	target := m.store.committers.reserveSegment()
+	defer target.sealSegment()
 	remainingBytes := m.store.options.SegmentBytes
 	for i, sourceID := range sourceIDs {
 		remainingBytes -= m.store.index.getUsage(sourceID).computeMaxLiveBytes()
@@ -78,7 +78,7 @@ func (m *maintainer) listSmallSegmentsLocked() []uint32 {
 	var smallIDs []uint32
 	for segmentID, usage := range x.segments {
 		isSmall := usage.fragmentCount > 0 && getOffset(usage.endPage)*mergeCount < m.store.options.SegmentBytes
-		isSealed := segmentID < x.state.Position.getSegmentID()
+		isSealed := x.isSealedLocked(segmentID)
 		isIdle := time.Since(usage.changedAt) >= compactionDelay
 		if isSmall && isSealed && isIdle && m.rewriteFailedAt[segmentID].IsZero() {
 			smallIDs = append(smallIDs, segmentID)

@@ -1,7 +1,7 @@
 // Package segment stores the immutable fragments of one disk in append-only
 // segment files. docs/formats/segment.md specifies the files and their recovery.
 //
-// Two goroutines change a store. The committer appends fragments. The
+// The committers append fragments, each to its own segment. The
 // maintainer deletes them, returns their space and checkpoints the index; it is
 // the only one that changes an existing index entry. Pages that have held a
 // visible fragment are never written again.
@@ -45,14 +45,13 @@ type Options struct {
 // Store is the fragment store of one disk. Its methods may be called
 // concurrently, also after Close. Their errors are *protocol.Error.
 type Store struct {
-	options   Options
-	identity  identity
-	lock      io.Closer
-	index     *index
-	files     *fileCache
-	queue     writeQueue
-	committer *committer
-	tasks     chan task
+	options    Options
+	identity   identity
+	lock       io.Closer
+	index      *index
+	files      *fileCache
+	committers *committerPool
+	tasks      chan task
 	// checkpointRequests wakes the maintainer.
 	checkpointRequests chan struct{}
 
@@ -99,7 +98,7 @@ func Open(options Options) (*Store, error) {
 func openStore(options Options) (*Store, error) {
 	s := &Store{options: options, tasks: make(chan task), isClosing: make(chan struct{})}
 	s.checkpointRequests = make(chan struct{}, 1)
-	s.queue.wake = make(chan struct{}, 1)
+	s.committers = newCommitterPool(s)
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.files = newFileCache(s)
 	maintainer := newMaintainer(s)
@@ -117,11 +116,10 @@ func openStore(options Options) (*Store, error) {
 		s.cancel(err)
 		return nil, errors.Join(s.Err(), s.release())
 	}
-	s.committer = newCommitter(s, s.index.getPosition())
 	committerDone := make(chan struct{})
 	s.running.Go(func() {
 		defer close(committerDone)
-		s.committer.run()
+		s.committers.run()
 	})
 	s.running.Go(func() { maintainer.run(committerDone) })
 	return s, nil

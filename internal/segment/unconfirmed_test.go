@@ -20,8 +20,7 @@ func TestIndexUpgradeDerivesUnconfirmedFragmentsFromPosition(t *testing.T) {
 	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
 		fragments := newFragments(10, 60<<10)
 		writeEach(t, store, fragments[:5]...)
-		position := store.index.getPosition()
-		store.UpdateProgress(func(progress *Progress) { progress.ConfirmedPosition = position })
+		store.UpdateProgress(func(progress *Progress) { progress.ConfirmedPosition = store.index.state.Position })
 		writeEach(t, store, fragments[5:]...)
 		// Version 0 does not maintain the table, so after a downgrade each of its rows may be wrong.
 		require.NoError(t, store.Confirm(listIDs(fragments[5:]...), store.GetUptime()+1))

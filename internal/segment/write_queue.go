@@ -2,14 +2,12 @@ package segment
 
 import (
 	"slices"
-	"sync"
 
-	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/checksum"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// Small and large fragments have separate queues and commits, which alternate.
+// Small and large fragments have separate queues and commits, which alternate or run in parallel.
 // So a small write waits for one large commit at most, however many are queued.
 const (
 	maxSmallFragmentBytes = 256 << 10
@@ -43,7 +41,7 @@ func (r *writeRequest) getPaddedSize() int { return int(countPages(int64(len(r.D
 func (s *Store) Write(fragment Fragment, done func(error)) {
 	err := validateFragment(fragment)
 	if err == nil {
-		err = s.enqueue(writeRequest{Fragment: fragment, done: done})
+		err = s.committers.enqueue(writeRequest{Fragment: fragment, done: done})
 	}
 	if err != nil {
 		done(err)
@@ -65,62 +63,46 @@ func validateFragment(fragment Fragment) error {
 	return nil
 }
 
+// lane is the queue of one size class.
 type lane struct {
-	requests    []writeRequest
-	queuedBytes int
+	requests                []writeRequest
+	queuedBytes, limitBytes int
+	// commitCount is the number of running commits that came from this lane.
+	commitCount int
 }
 
-type writeQueue struct {
-	wake chan struct{}
-
-	mutex        sync.Mutex
-	small, large lane
-	wasLastSmall bool
-	isClosed     bool
+// addRequest reports whether the request was within limitBytes.
+func (l *lane) addRequest(request writeRequest) bool {
+	if l.queuedBytes+request.getPaddedSize() > l.limitBytes {
+		return false
+	}
+	l.requests = append(l.requests, request)
+	l.queuedBytes += request.getPaddedSize()
+	return true
 }
 
-func (s *Store) enqueue(request writeRequest) error {
-	q := &s.queue
-	target, limitBytes := &q.small, maxSmallQueueBytes
-	if len(request.Data) > maxSmallFragmentBytes {
-		target, limitBytes = &q.large, maxLargeQueueBytes
+// isReady reports whether fewer than commitLimit commits are running, and takeRequests would return a request.
+func (l *lane) isReady(commitLimit int, activeIDs map[protocol.FragmentID]struct{}) bool {
+	if (len(l.requests) == 0) || (l.commitCount >= commitLimit) {
+		return false
 	}
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.isClosed {
-		return s.newOfflineError()
-	}
-	if target.queuedBytes+request.getPaddedSize() > limitBytes {
-		return protocol.Errorf(protocol.Code_OVERLOADED, "disk %s has %d bytes of queued writes", s.options.Directory, target.queuedBytes)
-	}
-	target.requests = append(target.requests, request)
-	target.queuedBytes += request.getPaddedSize()
-	async.Notify(q.wake)
-	return nil
+	_, isActive := activeIDs[l.requests[0].ID]
+	return !isActive
 }
 
-// takeCommit appends the requests of the next commit to requests.
-func (q *writeQueue) takeCommit(requests []writeRequest) []writeRequest {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	source := &q.large
-	q.wasLastSmall = len(q.small.requests) > 0 && (!q.wasLastSmall || len(q.large.requests) == 0)
-	if q.wasLastSmall {
-		source = &q.small
+// takeRequests appends the requests of the next commit to taken. It stops before any of activeIDs.
+func (l *lane) takeRequests(taken []writeRequest, activeIDs map[protocol.FragmentID]struct{}) []writeRequest {
+	var count, totalBytes int
+	for ; count < len(l.requests); count++ {
+		request := &l.requests[count]
+		_, isActive := activeIDs[request.ID]
+		if isActive || (totalBytes+request.getPaddedSize() > maxCommitBytes) {
+			break
+		}
+		totalBytes += request.getPaddedSize()
 	}
-	count, totalBytes := 0, 0
-	for count < len(source.requests) && totalBytes+source.requests[count].getPaddedSize() <= maxCommitBytes {
-		totalBytes += source.requests[count].getPaddedSize()
-		count++
-	}
-	requests = append(requests, source.requests[:count]...)
-	source.requests = slices.Delete(source.requests, 0, count)
-	source.queuedBytes -= totalBytes
-	return requests
-}
-
-func (q *writeQueue) close() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.isClosed = true
+	taken = append(taken, l.requests[:count]...)
+	l.requests = slices.Delete(l.requests, 0, count)
+	l.queuedBytes -= totalBytes
+	return taken
 }

@@ -1,0 +1,54 @@
+package segment
+
+import (
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// openSegment returns the start of a new segment, which follows all others.
+func (x *index) openSegment() Position {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	// The position's segment is open or unused, because sealing and recovery move the position past a segment.
+	segmentID := x.state.Position.getSegmentID()
+	if slices.Contains(x.openSegmentIDs, segmentID) {
+		segmentID++
+	}
+	x.openSegmentIDs = append(x.openSegmentIDs, segmentID)
+	x.state.Position = newPosition(segmentID, 0)
+	return x.state.Position
+}
+
+// sealSegment records that an open segment receives no further commit.
+func (x *index) sealSegment(segmentID uint32) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.openSegmentIDs = slices.DeleteFunc(x.openSegmentIDs, func(openID uint32) bool { return openID == segmentID })
+	x.state.Position = max(x.state.Position, newPosition(segmentID+1, 0))
+}
+
+func (x *index) isSealedLocked(segmentID uint32) bool {
+	return (segmentID < x.state.Position.getSegmentID()) && !slices.Contains(x.openSegmentIDs, segmentID)
+}
+
+func (x *index) getFirstUnsealedID() uint32 {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if len(x.openSegmentIDs) > 0 {
+		return x.openSegmentIDs[0]
+	}
+	return x.state.Position.getSegmentID()
+}
+
+// boundDeletedCopy returns an upper bound on the segment of an absent fragment's last copy. It returns 0 unless
+// that was deleted since the last checkpoint began: no open segment precedes a copy that is older than that.
+func (x *index) boundDeletedCopy(id protocol.FragmentID) uint32 {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	_, isDeleted := x.recent.deletedIDs[id]
+	if isDeleted {
+		return x.maxRemovedSegmentID
+	}
+	return 0
+}
