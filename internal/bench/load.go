@@ -52,9 +52,14 @@ func (g *generator) measure(warmup, duration time.Duration, run operation) error
 	return g.measureFrom(start, warmup, duration, run)
 }
 
-// measureFrom runs the load from start, in Unix nanoseconds, and adds the part after the warmup to the report.
+// measureFrom is runPhase, with a warning if the phase is too short for a steady state.
 func (g *generator) measureFrom(start int64, warmup, duration time.Duration, run operation) error {
 	g.checkSteadyState(warmup, duration)
+	return g.runPhase(start, warmup, duration, run)
+}
+
+// runPhase runs the load from start, in Unix nanoseconds, and adds the part after the warmup to the report.
+func (g *generator) runPhase(start int64, warmup, duration time.Duration, run operation) error {
 	g.sleepUntil(start)
 	g.announcePhase("measuring")
 	measured := phase{Start: start + int64(warmup)}

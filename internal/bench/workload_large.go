@@ -2,6 +2,9 @@ package bench
 
 import (
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -14,31 +17,35 @@ const (
 	maxRangeBytes = 1 << 20
 )
 
-// runLarge writes up to KeyCount objects for half the duration, then reads them for the other half.
+// runLarge writes KeyCount keys cyclically for the duration, and then reads them for the same time.
 func runLarge(g *generator) error {
 	size := int64(g.Size)
-	var remainingCount atomic.Int64
-	remainingCount.Store(int64(max(1, g.getShare(g.KeyCount))))
+	keyCount := int64(max(1, g.getShare(g.KeyCount)))
+	var putCount atomic.Int64
 	var mutex sync.Mutex
-	var keys []string
-	err := g.measure(0, g.Duration/2, func(w *worker) bool {
-		if remainingCount.Add(-1) < 0 {
-			return false
-		}
-		key := newUniqueKey("large/")
+	writtenKeys := map[string]struct{}{}
+	err := g.measure(g.Warmup, g.Duration, func(w *worker) bool {
+		keyIndex := putCount.Add(1) % keyCount
+		key := fmt.Sprintf("large/%d-%d", g.GeneratorIndex, keyIndex)
 		err := w.put(key, size, client.Condition{})
 		w.record(kindPut, size, err)
 		if err == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
-			keys = append(keys, key)
+			writtenKeys[key] = struct{}{}
 		}
 		return true
 	})
 	if err != nil {
 		return err
 	}
-	err = g.measure(0, g.Duration/2, func(w *worker) bool {
+	start, err := g.negotiateStartTime()
+	if err != nil {
+		return err
+	}
+	keys := slices.Collect(maps.Keys(writtenKeys))
+	// Gets cause no reclamation, so they need no warmup.
+	err = g.runPhase(start, 0, g.Duration, func(w *worker) bool {
 		if len(keys) > 0 {
 			_, _, err := w.get(keys[w.random.IntN(len(keys))])
 			w.record(kindGet, size, err)

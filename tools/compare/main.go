@@ -93,7 +93,7 @@ func newCommand() *cobra.Command {
 	flags.DurationVar(&o.warmup, "warmup", 10*time.Second, "load before each measurement")
 	flags.DurationVar(&o.setupTimeout, "setup-timeout", 5*time.Minute, "limit on the rest of a run: writing the keys, finishing the operations and reading back")
 	flags.IntVar(&o.keyCount, "keys", 20_000, "keys of the peak rows, written before each run")
-	flags.IntVar(&o.largeKeyCount, "large-keys", 96, "most 64 MiB objects of the large row; SeaweedFS stores each three times")
+	flags.IntVar(&o.largeKeyCount, "large-keys", 96, "keys that the large row overwrites")
 	flags.IntVar(&o.processCount, "processes", 16, "generator processes of the peak-processes row")
 	flags.IntVar(&o.sweepRoundCount, "sweep-rounds", 1, "rounds that include the sweep row")
 	flags.DurationVar(&o.sweepDuration, "sweep-duration", bench.SteadyStateDuration, "length of each sweep point")
