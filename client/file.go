@@ -1,19 +1,13 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
 	"os"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/curlew-genomics/cpstore/internal/localfile"
 )
-
-// backgroundSyncBytes is the least that is written to a file between two background syncs.
-const backgroundSyncBytes = 64 << 20
 
 // PutFile is Put from a file. It fails with ErrFileChanged, and commits nothing, if a
 // regular file changes while it is read. The end of ctx interrupts a FIFO that blocks.
@@ -72,24 +66,11 @@ func convertLocalError(ctx context.Context, err error) error {
 	return err
 }
 
-// copyToFile overlaps the device's writes with the transfer, so that the caller's final sync has little left to do.
 func copyToFile(file *os.File, content io.WriterTo, progress func(int64)) error {
-	var syncs errgroup.Group
-	syncs.SetLimit(1)
-	var unsyncedBytes int64
-	_, err := content.WriteTo(progressWriter{file, func(byteCount int64) {
-		reportProgress(progress, int(byteCount))
-		unsyncedBytes += byteCount
-		if unsyncedBytes < backgroundSyncBytes {
-			return
-		}
-		isStarted := syncs.TryGo(file.Sync)
-		if isStarted {
-			unsyncedBytes = 0
-		}
-	}})
-	// Linux reports a write-back error only once, so a later sync would succeed.
-	return cmp.Or(err, syncs.Wait())
+	return localfile.WriteWithWriteback(file, func(writer io.Writer) error {
+		_, err := content.WriteTo(progressWriter{writer, progress})
+		return err
+	})
 }
 
 type progressWriter struct {

@@ -127,3 +127,6 @@ func copyExtendedAttributes(descriptor int, path string) error {
 	}
 	return nil
 }
+
+// evictCleanPages is only advice, so it reports no error.
+func (f regularFile) evictCleanPages() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }

@@ -19,3 +19,5 @@ func openDescriptor(path string) (*os.File, error) { return os.OpenFile(path, os
 func copyAccessRights(file *os.File, _ string, existing fs.FileInfo) error {
 	return file.Chmod(existing.Mode().Perm())
 }
+
+func (regularFile) evictCleanPages() {}
