@@ -18,6 +18,7 @@ const (
 )
 
 // runLarge writes KeyCount keys cyclically for the duration, and then reads them for the same time.
+// It ends after the puts if Mix has no gets.
 func runLarge(g *generator) error {
 	size := int64(g.Size)
 	keyCount := int64(max(1, g.getShare(g.KeyCount)))
@@ -36,7 +37,7 @@ func runLarge(g *generator) error {
 		}
 		return true
 	})
-	if err != nil {
+	if (err != nil) || (g.Mix["get"] == 0) {
 		return err
 	}
 	start, err := g.negotiateStartTime()

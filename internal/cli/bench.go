@@ -62,7 +62,8 @@ func (b *benchCommand) addFlags(flags *pflag.FlagSet) {
 		"clients with connections of their own (default: 256, for contention 500; at most the concurrency)")
 	flags.IntVar(&options.KeyCount, "keys", 0, "number of keys; for publish, files per run (default: by workload)")
 	flags.Var(&options.Size, "size", "object size (default: by workload)")
-	flags.StringToIntVar(&options.Mix, "mix", nil, "peak, mixed-size: weights of put, create (a put of a new key), get, stat, absent, list and delete (default put=4,get=15)")
+	flags.StringToIntVar(&options.Mix, "mix", nil, "peak, mixed-size: weights of put, create (a put of a new key), "+
+		"get, stat, absent, list and delete (default put=4,get=15); large: put=1 skips the gets")
 	flags.DurationSliceVar(&options.LateCommitDelays, "late-commit-delays", nil, "peak: 0.1% of the puts commit about this long after staging")
 	flags.DurationVar(&options.ReaderPause, "reader-pause", 0, "contention: how long each reader stops in mid-read")
 	flags.Var(&options.StreamSize, "stream-size", "large: also put and get one object of this size, such as 20GB")
