@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/bench"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const (
@@ -41,7 +42,11 @@ type clientPools struct{ metadata, storage []*pool }
 // runLoad measures this generator's share. The first generator prints the merged result to output.
 func (g *generator) runLoad(ctx context.Context, output io.Writer) error {
 	g.options.Bucket = "unused" // Complete requires a name if there are several generators.
-	err := errors.Join(g.options.Complete(), g.validateTopology())
+	operations, err := g.selectOperations()
+	if err != nil {
+		return err
+	}
+	err = errors.Join(g.options.Complete(), g.validateTopology())
 	if err != nil {
 		return err
 	}
@@ -53,7 +58,6 @@ func (g *generator) runLoad(ctx context.Context, output io.Writer) error {
 	if g.startUnixMs != 0 {
 		startTime = time.UnixMilli(g.startUnixMs)
 	}
-	operations := bench.ExternalOperations{Put: g.sendPut, Get: g.sendGet}
 	report, err := bench.MeasureExternal(ctx, g.options, startTime, operations)
 	if err != nil {
 		return err
@@ -71,6 +75,21 @@ func (g *generator) runLoad(ctx context.Context, output io.Writer) error {
 	result := bench.Summarize(g.options, reports)
 	result.Workload = "netfloor"
 	return bench.WriteResult(output, *result, g.output)
+}
+
+func (g *generator) selectOperations() (bench.ExternalOperations, error) {
+	for name := range g.options.Mix {
+		if (name != "put") && (name != "get") {
+			return bench.ExternalOperations{}, fmt.Errorf("--mix has %q, expected only put and get", name)
+		}
+	}
+	switch g.options.Workload {
+	case "peak":
+		return bench.ExternalOperations{Put: g.sendPut, Get: g.sendGet}, nil
+	case "large":
+		return bench.ExternalOperations{Put: g.sendLargePut, Get: g.sendLargeGet}, nil
+	}
+	return bench.ExternalOperations{}, fmt.Errorf("--workload is %q, expected peak or large", g.options.Workload)
 }
 
 func (g *generator) validateTopology() error {
@@ -145,6 +164,31 @@ func (g *generator) sendGet(ctx context.Context) error {
 	}
 	read := request{bodyBytes: messageBytes, replyBytes: uint32(objectBytes / g.dataCount)}
 	return sendToDistinctServers(ctx, client.storage, g.dataCount, read)
+}
+
+func (g *generator) sendLargePut(ctx context.Context) error {
+	stage := request{bodyBytes: protocol.MaxFragmentBytes, replyBytes: messageBytes}
+	return g.sendStripes(ctx, g.dataCount+g.parityCount, stage)
+}
+
+func (g *generator) sendLargeGet(ctx context.Context) error {
+	return g.sendStripes(ctx, g.dataCount, request{bodyBytes: messageBytes, replyBytes: protocol.MaxFragmentBytes})
+}
+
+// sendStripes transfers all stripes of a large object concurrently, without metadata requests.
+// full is the request for a fragment of a full stripe.
+func (g *generator) sendStripes(ctx context.Context, fragmentCount int, full request) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	client := pickElement(g.clients)
+	var group errgroup.Group
+	for remainingBytes := uint32(int(g.options.Size) / g.dataCount); remainingBytes > 0; {
+		fragmentBytes := min(remainingBytes, protocol.MaxFragmentBytes)
+		remainingBytes -= fragmentBytes
+		sent := request{bodyBytes: min(full.bodyBytes, fragmentBytes), replyBytes: min(full.replyBytes, fragmentBytes)}
+		group.Go(func() error { return sendToDistinctServers(ctx, client.storage, fragmentCount, sent) })
+	}
+	return group.Wait()
 }
 
 func newMetadataRequest(needsQuorum bool) request {

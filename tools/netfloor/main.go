@@ -1,4 +1,4 @@
-// Command netfloor sends the messages of the peak workload with no store behind them, which gives the lowest latency
+// Command netfloor sends the messages of peak or large with no store behind them, which gives the lowest latency
 // and the highest rate that a network allows. It has no TLS, no disk and no key skew. See docs/scale.md.
 package main
 
@@ -17,7 +17,7 @@ import (
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	root := &cobra.Command{Use: "netfloor", Short: "Measure a network with the messages of peak", SilenceUsage: true}
+	root := &cobra.Command{Use: "netfloor", Short: "Measure a network with a workload's messages", SilenceUsage: true}
 	root.AddCommand(newServeCommand(), newGenerateCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
@@ -49,7 +49,7 @@ func newServeCommand() *cobra.Command {
 }
 
 func newGenerateCommand() *cobra.Command {
-	g := generator{options: bench.Options{Workload: "peak"}}
+	var g generator
 	command := &cobra.Command{
 		Use:   "generate --metadata LIST --storage LIST",
 		Short: "Send the load. The rate and the clients are totals over all generators",
@@ -61,6 +61,8 @@ func newGenerateCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&g.metadataAddresses, "metadata", nil, "addresses of the metadata machines")
 	flags.StringSliceVar(&g.storageAddresses, "storage", nil, "addresses of the storage machines")
+	flags.StringVar(&g.options.Workload, "workload", "peak", "peak or large")
+	flags.StringToIntVar(&g.options.Mix, "mix", nil, "weights of put and get (default put=4,get=15)")
 	flags.IntVar(&g.dataCount, "data-fragments", 2, "k of an object")
 	flags.IntVar(&g.parityCount, "parity-fragments", 3, "m of an object")
 	flags.BoolVar(&g.confirmsReads, "confirm", true, "a lookup includes a quorum round")

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/bench"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // startServers runs serve on each of serverCount loopback listeners, and returns their addresses.
@@ -33,8 +34,8 @@ func newTestGenerator(addresses []string) *generator {
 	}
 }
 
-// Published figures are comparable only as long as these messages do not change.
-func TestOperationsSendTheMessagesOfPeak(t *testing.T) {
+// startRecordingServers returns a generator, and the requests that its servers receive.
+func startRecordingServers(t *testing.T, workload string) (*generator, <-chan request) {
 	requests := make(chan request, 100)
 	g := newTestGenerator(startServers(t, 6, func(listener net.Listener) {
 		acceptConnections(t.Context(), listener, func(connection net.Conn) error {
@@ -48,8 +49,38 @@ func TestOperationsSendTheMessagesOfPeak(t *testing.T) {
 			}
 		})
 	}))
+	g.options.Workload = workload
 	require.NoError(t, g.options.Complete())
 	require.NoError(t, g.createClients())
+	return g, requests
+}
+
+func TestOperationsSendTheFragmentsOfLarge(t *testing.T) {
+	g, requests := startRecordingServers(t, "large")
+	operations, err := g.selectOperations()
+	require.NoError(t, err)
+	require.NoError(t, operations.Put(t.Context()))
+	require.NoError(t, operations.Get(t.Context()))
+	counts := map[request]int{}
+	for len(requests) > 0 {
+		counts[<-requests]++
+	}
+	// 64 MiB are 8 stripes of 2+3.
+	stage := request{bodyBytes: 4 << 20, replyBytes: 200}
+	read := request{bodyBytes: 200, replyBytes: 4 << 20}
+	require.Equal(t, map[request]int{stage: 40, read: 16}, counts)
+}
+
+func TestUnsupportedWorkloadOrMixIsRejected(t *testing.T) {
+	_, err := (&generator{options: bench.Options{Workload: "range"}}).selectOperations()
+	require.ErrorContains(t, err, "expected peak or large")
+	_, err = (&generator{options: bench.Options{Workload: "peak", Mix: map[string]int{"list": 1}}}).selectOperations()
+	require.ErrorContains(t, err, "expected only put and get")
+}
+
+// Published figures are comparable only as long as these messages do not change.
+func TestOperationsSendTheMessagesOfPeak(t *testing.T) {
+	g, requests := startRecordingServers(t, "peak")
 	require.NoError(t, g.sendPut(t.Context()))
 	require.NoError(t, g.sendGet(t.Context()))
 
@@ -103,6 +134,6 @@ func TestConnectionsStayWithinTheDescriptorLimit(t *testing.T) {
 }
 
 func TestOversizedRequestIsRejected(t *testing.T) {
-	_, err := readRequest(bytes.NewReader(request{replyBytes: objectBytes + 1}.encodeHeader()))
+	_, err := readRequest(bytes.NewReader(request{replyBytes: protocol.MaxFragmentBytes + 1}.encodeHeader()))
 	require.ErrorContains(t, err, "exceeds the limit")
 }

@@ -8,11 +8,15 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const (
 	objectBytes  = 64 << 10
 	messageBytes = 200
+	// discardBufferBytes is small enough for the CPU's cache.
+	discardBufferBytes = 256 << 10
 	// headerBytes holds the body's and the reply's length as big-endian uint32, and 1 if a quorum round is needed.
 	headerBytes = 9
 	// callTimeout equals the default timeout of cpstore's client.
@@ -20,11 +24,11 @@ const (
 )
 
 var (
-	zeros          [objectBytes]byte
-	discardBuffers = sync.Pool{New: func() any { return new([objectBytes]byte) }}
+	zeros          [protocol.MaxFragmentBytes]byte
+	discardBuffers = sync.Pool{New: func() any { return new([discardBufferBytes]byte) }}
 )
 
-// request describes one exchange. The body and the reply consist of zeros, and have at most objectBytes.
+// request describes one exchange. The body and the reply consist of zeros, and have at most MaxFragmentBytes.
 type request struct {
 	bodyBytes, replyBytes uint32
 	needsQuorum           bool
@@ -52,18 +56,24 @@ func readRequest(reader io.Reader) (request, error) {
 		replyBytes:  binary.BigEndian.Uint32(header[4:]),
 		needsQuorum: header[8] == 1,
 	}
-	if max(received.bodyBytes, received.replyBytes) > objectBytes {
-		return request{}, fmt.Errorf("request %+v exceeds the limit of %d bytes", received, objectBytes)
+	if max(received.bodyBytes, received.replyBytes) > protocol.MaxFragmentBytes {
+		return request{}, fmt.Errorf("request %+v exceeds the limit of %d bytes", received, protocol.MaxFragmentBytes)
 	}
 	return received, discardBytes(reader, received.bodyBytes)
 }
 
 // discardBytes avoids io.Discard, whose 8 KiB buffer would add system calls.
 func discardBytes(reader io.Reader, byteCount uint32) error {
-	buffer := discardBuffers.Get().(*[objectBytes]byte)
+	buffer := discardBuffers.Get().(*[discardBufferBytes]byte)
 	defer discardBuffers.Put(buffer)
-	_, err := io.ReadFull(reader, buffer[:byteCount])
-	return err
+	for byteCount > 0 {
+		readCount, err := io.ReadFull(reader, buffer[:min(byteCount, discardBufferBytes)])
+		if err != nil {
+			return err
+		}
+		byteCount -= uint32(readCount)
+	}
+	return nil
 }
 
 // pool holds the connections to one server. A call uses one exclusively.
