@@ -184,6 +184,7 @@ func (s *Store) markCorrupt(id protocol.FragmentID, verified location, isCorrupt
 		marked := current
 		marked.isCorrupt = isCorrupt
 		s.index.apply([]change{{id: id, previous: current, next: marked}}, 0)
+		s.corruptIDs.addID(id)
 	}
 	return err
 }

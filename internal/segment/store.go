@@ -54,6 +54,7 @@ type Store struct {
 	tasks      chan task
 	// checkpointRequests wakes the maintainer.
 	checkpointRequests chan struct{}
+	corruptIDs         corruptSet
 
 	// ctx ends when the store fails or has closed, and isClosing when Close begins.
 	ctx       context.Context
@@ -214,8 +215,10 @@ func (s *Store) GetStats() Stats {
 type Progress struct {
 	// Every fragment below ConfirmedPosition has received a final verdict. Only index version 0 advanced it.
 	ConfirmedPosition Position
-	// PassCursor is the ScanFragments cursor of the collector's full pass, or empty.
+	// PassCursor is the ScanFragments cursor of the collector's pass over recent fragments, or empty.
 	PassCursor []byte
+	// DigestCursor is the ScanChecksums cursor of the comparison with the shards, or empty.
+	DigestCursor []byte
 	// ScrubCursor is the ScanFragments cursor of the scrub in progress, or empty.
 	ScrubCursor []byte
 	// ScrubStartUnixMs is the wall time at which the latest scrub began.
