@@ -24,11 +24,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-// The largest sizes that Options.CacheBytes selects.
-const (
-	maxMemTableBytes = 256 << 20
-	maxSegmentBytes  = 4 << 20
-)
+// maxSegmentBytes is the largest log segment that Options.CacheBytes selects.
+const maxSegmentBytes = 4 << 20
 
 // Options configures a Server.
 type Options struct {
@@ -133,7 +130,8 @@ func (s *Server) openHost(directory string, getGenesis func() *protocol.ClusterM
 	return multiraft.Open(multiraft.Options{
 		Sizes: multiraft.Sizes{
 			BlockCacheBytes: cacheBytes, MaxLogBytes: cacheBytes,
-			MemTableBytes: min(cacheBytes/8, maxMemTableBytes), SegmentBytes: min(cacheBytes/128, maxSegmentBytes),
+			MemTableBytes: min(cacheBytes/8, multiraft.DefaultMemTableBytes),
+			SegmentBytes:  min(cacheBytes/128, maxSegmentBytes),
 		},
 		FS: s.options.FS, Directory: directory, ClusterID: s.options.ClusterID, Transport: s.transport,
 		NewStateMachine:   func(groupID uint32) multiraft.StateMachine { return s.newStateMachine(groupID, getGenesis()) },

@@ -64,10 +64,14 @@ type Transport interface {
 // DefaultBlockCacheBytes is the default of Sizes.BlockCacheBytes.
 const DefaultBlockCacheBytes = 1 << 30
 
+// DefaultMemTableBytes is the default of Sizes.MemTableBytes. Pebble blocks every commit while it allocates a memtable,
+// and the page faults of zeroing one can take 10 ms per MiB in a virtual machine.
+const DefaultMemTableBytes = 32 << 20
+
 // Sizes are the memory and disk budgets of a host. A zero field selects its default.
 type Sizes struct {
 	BlockCacheBytes int64 // allocated on demand
-	MemTableBytes   int64 // default 256 MiB, reached only under heavy writes
+	MemTableBytes   int64 // reached only under heavy writes
 	SegmentBytes    int64 // default 4 MiB
 	// MaxLogBytes bounds the log that is retained for a replica that is down; default 1 GiB.
 	// One that is catching up gets four times as much, plus twice the size of its snapshot.
@@ -111,7 +115,7 @@ type Options struct {
 func (o *Options) setDefaults() {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.Sizes.BlockCacheBytes = cmp.Or(o.Sizes.BlockCacheBytes, DefaultBlockCacheBytes)
-	o.Sizes.MemTableBytes = cmp.Or(o.Sizes.MemTableBytes, 256<<20)
+	o.Sizes.MemTableBytes = cmp.Or(o.Sizes.MemTableBytes, DefaultMemTableBytes)
 	o.Sizes.SegmentBytes = cmp.Or(o.Sizes.SegmentBytes, 4<<20)
 	o.Sizes.MaxLogBytes = cmp.Or(o.Sizes.MaxLogBytes, 1<<30)
 	o.Sizes.ComparedRangeBytes = cmp.Or(o.Sizes.ComparedRangeBytes, 1<<20)

@@ -24,6 +24,12 @@ var ErrCorrupt = raftlog.ErrCorrupt
 const (
 	storeFormatVersion = 1
 
+	// L0 is compacted at compactedSublevelCount sublevels. Each flush adds one, since it spans all groups.
+	compactedSublevelCount = 8
+	// A table is compacted early if tombstones fill this share of its blocks, as after a mass deletion. Queue rows put
+	// nearly every flushed table above Pebble's default of 0.1, which rewrote the base level after each flush.
+	maxTombstoneBlockRatio = 0.75
+
 	identityFileName      = "store.json"
 	logDirectoryName      = "log"
 	stateDirectoryName    = "state"
@@ -118,6 +124,7 @@ func (h *Host) openDatabase() (err error) {
 	if err := filesystem.RemoveWriteAheadLogs(h.options.FS, h.getPath(stateDirectoryName)); err != nil {
 		return err
 	}
+	h.tablePacer = &tablePacer{FS: h.options.FS, writeSignal: make(chan struct{}, 1)}
 	h.databaseOptions = h.makeDatabaseOptions()
 	h.db, err = pebble.Open(h.getPath(stateDirectoryName), h.databaseOptions)
 	if err != nil {
@@ -136,7 +143,7 @@ func markCorruption(err error) error {
 func (h *Host) makeDatabaseOptions() *pebble.Options {
 	sizes := h.options.Sizes
 	options := &pebble.Options{
-		FS: h.options.FS,
+		FS: h.tablePacer,
 		// Pinned: FormatNewest would let a dependency upgrade change the disk format.
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true, // The Raft log is replayed from the flushed applied indexes.
@@ -144,9 +151,9 @@ func (h *Host) makeDatabaseOptions() *pebble.Options {
 		CacheSize:                   sizes.BlockCacheBytes + 2*sizes.MemTableBytes,
 		MemTableSize:                uint64(sizes.MemTableBytes),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       8,
+		L0CompactionThreshold:       2 * compactedSublevelCount,
 		L0StopWritesThreshold:       64,
-		LBaseMaxBytes:               8 * sizes.MemTableBytes,
+		LBaseMaxBytes:               32 * sizes.MemTableBytes,
 		MaxOpenFiles:                8192,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.NumCPU()/2, 1), 4) },
 		Logger:                      databaseLogger{h},
@@ -164,7 +171,8 @@ func (h *Host) makeDatabaseOptions() *pebble.Options {
 		options.CompactionConcurrencyRange = func() (int, int) { return 1, 1 }
 		options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	}
-	options.TargetFileSizes[0] = sizes.MemTableBytes / 8
+	options.TargetFileSizes[0] = sizes.MemTableBytes / 4
+	options.Experimental.TombstoneDenseCompactionThreshold = maxTombstoneBlockRatio
 	// A flushable ingestion is durable only through the WAL.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	for level := range options.Levels {
@@ -181,6 +189,13 @@ func (h *Host) makeDatabaseOptions() *pebble.Options {
 
 // flushDatabase makes every committed batch durable.
 func (h *Host) flushDatabase() error {
+	h.tablePacer.waiterCount.Add(1)
+	defer h.tablePacer.waiterCount.Add(-1)
+	return h.flushDatabasePaced()
+}
+
+// flushDatabasePaced is flushDatabase for a caller that delays no request.
+func (h *Host) flushDatabasePaced() error {
 	flushed, err := h.db.AsyncFlush()
 	if err != nil {
 		return err

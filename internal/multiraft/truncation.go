@@ -145,7 +145,8 @@ func (l *eventLoop) startFlush() {
 		}
 	}
 	h.tasks.Go(func() {
-		if err := h.flushDatabase(); err != nil {
+		err := h.flushDatabasePaced()
+		if err != nil {
 			h.fail(err)
 			return
 		}
