@@ -45,7 +45,7 @@ linters:
         engines:
           files:
             - "!$test"
-            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism}/**"
+            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,headroom,parallelism}/**"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/shard
             - pkg: github.com/curlew-genomics/cpstore/internal/multiraft
@@ -55,7 +55,7 @@ linters:
         routing:
           files:
             - "!$test"
-            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism,shard,readsession,multiraft,segment,rpc,erasure}/**"
+            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,headroom,parallelism,shard,readsession,multiraft,segment,rpc,erasure}/**"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/routing
             - pkg: github.com/curlew-genomics/cpstore/internal/placement
@@ -63,7 +63,7 @@ linters:
         client:
           files:
             - "!$test"
-            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap}/**"
+            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,headroom,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap}/**"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/client
             - pkg: github.com/curlew-genomics/cpstore/internal/stripeio
@@ -71,7 +71,7 @@ linters:
         services:
           files:
             - "!$test"
-            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config}/**"
+            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,headroom,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config}/**"
             - "**/client/*.go"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/control
@@ -82,7 +82,7 @@ linters:
         roles:
           files:
             - "!$test"
-            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin}/**"
+            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,headroom,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin}/**"
             - "**/client/*.go"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/metadata
@@ -92,14 +92,14 @@ linters:
         assembly:
           files:
             - "!$test"
-            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin,metadata,storage,s3,statuspage}/**"
+            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,headroom,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin,metadata,storage,s3,statuspage}/**"
             - "**/client/*.go"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/node
         commands:
           files:
             - "!$test"
-            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin,metadata,storage,s3,statuspage,node}/**"
+            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,headroom,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin,metadata,storage,s3,statuspage,node}/**"
             - "**/client/*.go"
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/cli

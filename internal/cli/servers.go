@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/headroom"
 	"github.com/curlew-genomics/cpstore/internal/inventory"
+	"github.com/curlew-genomics/cpstore/internal/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/node"
 	"github.com/curlew-genomics/cpstore/internal/parallelism"
 	"github.com/curlew-genomics/cpstore/internal/supervisor"
@@ -42,6 +45,10 @@ func (a *application) newNodeCommand(name, short string) *cobra.Command {
 				return newUsageError("node %s has role %s, expected %s", nodeConfig.Name, nodeConfig.Role, name)
 			}
 			go parallelism.Adjust(command.Context(), len(nodeConfig.GetDiskPaths()))
+			if nodeConfig.Role == config.RoleMetadata {
+				cacheBytes := cmp.Or(int64(nodeConfig.CacheSize), multiraft.DefaultBlockCacheBytes)
+				go headroom.Adjust(command.Context(), cacheBytes/2)
+			}
 			return node.Run(command.Context(), nodeConfig, node.NewEnvironment(a.newLogger(logLevel)))
 		},
 	}
