@@ -139,8 +139,9 @@ func (s *Server) openHost(directory string, getGenesis func() *protocol.ClusterM
 		AllowsStateComparison: func() bool {
 			return s.options.Router.View().Settings().Revision >= protocol.Revision1
 		},
-		OnLeaderChange: s.handleLeaderChange,
-		Logger:         s.options.Logger, Registerer: s.options.Registerer,
+		GetRoundTripTime: s.transport.pool.GetMinRoundTripTime,
+		OnLeaderChange:   s.handleLeaderChange,
+		Logger:           s.options.Logger, Registerer: s.options.Registerer,
 	})
 }
 

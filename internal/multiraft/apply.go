@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -28,6 +29,7 @@ type applyTask struct {
 	entries       []*raftpb.Entry
 	configuration *configuration // after the last entry
 	response      *raftpb.Message
+	dispatchTime  time.Time
 	// isUrgent: the event loop has work that waits for this task.
 	isUrgent, hasConfigurationChange bool
 
@@ -64,6 +66,7 @@ func (l *eventLoop) dispatchEntries(g *group, entries []*raftpb.Entry, response 
 		g.readIndex.Store(max(lastIndex, g.leadership.firstIndex))
 	}
 	task := &applyTask{group: g, node: g.node, entries: entries, response: response, isUrgent: lastIndex < g.log.HardState().Commit}
+	task.dispatchTime = l.wakeTime
 	for _, entry := range entries {
 		if isConfigurationChange(entry) {
 			l.applyConfigurationChange(g, entry)
@@ -239,6 +242,7 @@ func (a *applier) deliverResults(tasks []*applyTask) {
 		task.group.appliedIndex.Store(task.entries[len(task.entries)-1].GetIndex())
 		isUrgent, entryCount = isUrgent || task.isUrgent, entryCount+len(task.entries)
 	}
+	h.metrics.applySeconds.Observe(time.Since(tasks[0].dispatchTime).Seconds())
 	h.metrics.appliedEntries.Add(float64(entryCount))
 	// Unless something waits for them, the loop collects the tasks when it next wakes.
 	h.inbox.add(isUrgent, func(e *events) { e.appliedTasks = append(e.appliedTasks, tasks...) })

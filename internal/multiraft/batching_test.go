@@ -1,10 +1,14 @@
 package multiraft
 
 import (
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -43,5 +47,55 @@ func TestFollowersLagOnlyWhereAllowed(t *testing.T) {
 		require.LessOrEqual(t, maxLags[laggingGroupID], uint64(maxUnannouncedEntries+1))
 		time.Sleep((ticksPerRaftTick + 1) * tickInterval)
 		require.Zero(t, getLag(laggingGroupID))
+	})
+}
+
+// runOpenLoop starts operation every 100 µs for duration, and returns the sorted latencies.
+func (c *testCluster) runOpenLoop(duration time.Duration, operation func() error) []time.Duration {
+	const gap = 100 * time.Microsecond
+	latencies := make([]time.Duration, duration/gap)
+	var operations sync.WaitGroup
+	for index := range latencies {
+		operations.Go(func() {
+			startTime := time.Now()
+			assert.NoError(c.t, operation())
+			latencies[index] = time.Since(startTime)
+		})
+		time.Sleep(gap)
+	}
+	operations.Wait()
+	slices.Sort(latencies)
+	return latencies
+}
+
+func TestReadDoesNotWaitForThePreviousRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3, 3, 1)
+		c.moveLeaders(1)
+		latencies := c.runOpenLoop(2*tickInterval, func() error { return c.read(c.getHost(1), 0) })
+		require.Less(t, slices.Max(latencies), 3*networkDelay)
+	})
+}
+
+func TestBusyHostSpacesItsLogWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const duration = 2 * tickInterval
+		c := startCluster(t, 3, 3, 2)
+		c.moveLeaders(1)
+		c.waitUntil("node 2 leads group 1", func() bool {
+			c.getHost(1).TransferLeadership(1, 2)
+			return c.findLeader(1) == 2
+		})
+		propose := func() error {
+			groupID := rand.Uint32N(2)
+			return c.propose(c.getHost(groupID+1), groupID, 0)
+		}
+		c.runOpenLoop(duration, propose)
+		syncCount := c.getHost(3).SyncCount()
+		latencies := c.runOpenLoop(duration, propose)
+		maxSyncCount := uint64((duration+slices.Max(latencies))/networkDelay) + 2
+		require.LessOrEqual(t, c.getHost(3).SyncCount()-syncCount, maxSyncCount)
+		// The proposal window and the follower's log write each add at most one interval to the round trip.
+		require.LessOrEqual(t, latencies[len(latencies)/2], 4*networkDelay)
 	})
 }

@@ -107,9 +107,11 @@ type Options struct {
 	// AllowsStateComparison, if set, reports whether every replica can apply comparison entries, which v0.1.0
 	// cannot. Leaders append them only then. It must not block.
 	AllowsStateComparison func() bool
-	Logger                *slog.Logger
-	Registerer            prometheus.Registerer
-	Sizes                 Sizes
+	// GetRoundTripTime, if set, returns that of the nearest peer, or 0. It sets the size of batches, and must not block.
+	GetRoundTripTime func() time.Duration
+	Logger           *slog.Logger
+	Registerer       prometheus.Registerer
+	Sizes            Sizes
 }
 
 func (o *Options) setDefaults() {
@@ -125,13 +127,16 @@ func (o *Options) setDefaults() {
 	if o.AllowsFollowerLag == nil {
 		o.AllowsFollowerLag = func(uint32) bool { return false }
 	}
+	if o.GetRoundTripTime == nil {
+		o.GetRoundTripTime = func() time.Duration { return 0 }
+	}
 	if o.OnLeaderChange == nil {
 		o.OnLeaderChange = func(uint32, bool) {}
 	}
 }
 
 type metrics struct {
-	syncSeconds                                                 prometheus.Histogram
+	syncSeconds, roundSeconds, applySeconds                     prometheus.Histogram
 	logBytes, ledGroups                                         prometheus.Gauge
 	appliedEntries, elections, readRounds, sentSnapshots, drops prometheus.Counter
 	comparedBytes, skippedComparisons                           prometheus.Counter
@@ -140,7 +145,7 @@ type metrics struct {
 func (m *metrics) unregister(registerer prometheus.Registerer) {
 	for _, collector := range []prometheus.Collector{
 		m.syncSeconds, m.logBytes, m.ledGroups, m.appliedEntries, m.elections, m.readRounds, m.sentSnapshots, m.drops,
-		m.comparedBytes, m.skippedComparisons,
+		m.comparedBytes, m.skippedComparisons, m.roundSeconds, m.applySeconds,
 	} {
 		if registerer != nil {
 			registerer.Unregister(collector)
@@ -154,10 +159,14 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
 	}
+	newHistogram := func(name, help string) prometheus.Histogram {
+		buckets := prometheus.ExponentialBuckets(100e-6, 2, 16)
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: buckets})
+	}
 	return &metrics{
-		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: prefix + "log_sync_seconds", Help: "Duration of one log write and fdatasync.", Buckets: prometheus.ExponentialBuckets(100e-6, 2, 16),
-		}),
+		syncSeconds:    newHistogram("log_sync_seconds", "Duration of one log write and fdatasync."),
+		roundSeconds:   newHistogram("read_round_seconds", "Time until a confirmation round's first response."),
+		applySeconds:   newHistogram("apply_seconds", "Time from the commit of a batch's oldest entry to its result."),
 		logBytes:       factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "log_bytes", Help: "Size of the live log segments."}),
 		ledGroups:      factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "led_groups", Help: "Groups that this host leads."}),
 		appliedEntries: newCounter("applied_entries_total", "Entries applied."),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -56,6 +57,8 @@ type readTracker struct {
 	host    *Host
 	chunks  chan []completion
 	latency roundLatency
+	// overlapNanoseconds, unless 0, is the age from which an unanswered round no longer holds back the next one.
+	overlapNanoseconds atomic.Int64
 
 	mutex        sync.Mutex
 	isStopped    bool

@@ -20,20 +20,25 @@ const (
 
 // roundLatency classifies the time from the start of a round to its first response. It affects only performance.
 type roundLatency struct {
-	// minLatency is valid if hasSample. These three are guarded by readTracker.mutex.
+	// minLatency is valid unless sampleTime is zero. These three are guarded by readTracker.mutex.
 	minLatency       time.Duration
-	hasSample        bool
+	sampleTime       time.Time
 	queuedRoundCount int
 
 	slowRoundCount    atomic.Int64
 	congestionEndTick atomic.Int64
 }
 
-func (l *roundLatency) recordSample(latency time.Duration, tickCount int64) {
-	if !l.hasSample || latency < l.minLatency {
-		l.minLatency = latency
-		l.hasSample = true
+// recordSample ignores a round that overlapped the previous sample, because one delay affects both.
+func (l *roundLatency) recordSample(startTime time.Time, tickCount int64) {
+	if startTime.Before(l.sampleTime) {
+		return
 	}
+	latency := time.Since(startTime)
+	if l.sampleTime.IsZero() || (latency < l.minLatency) {
+		l.minLatency = latency
+	}
+	l.sampleTime = startTime.Add(latency)
 	if latency > slowRoundLatency {
 		l.slowRoundCount.Add(1)
 	} else {
