@@ -55,7 +55,7 @@ type applier struct {
 	encodedState []byte
 }
 
-// dispatchEntries gives committed entries, which are in the local synced log, to an applier.
+// dispatchEntries gives committed entries, which are in the local log, to an applier.
 func (l *eventLoop) dispatchEntries(g *group, entries []*raftpb.Entry, response *raftpb.Message) {
 	lastIndex := entries[len(entries)-1].GetIndex()
 	if invariants.Enabled {

@@ -164,7 +164,7 @@ func TestHungDiskGivesUpLeadership(t *testing.T) {
 		c.moveLeaders(1)
 		c.delayLogWrites(1, 20*time.Second)
 		startTime := time.Now()
-		require.Equal(t, protocol.Code_OUTCOME_UNKNOWN, protocol.GetCode(c.propose(c.getHost(1), 0, 10)))
+		require.NoError(t, c.propose(c.getHost(1), 0, 10))
 		c.waitForLeaders(1)
 		require.Less(t, time.Since(startTime), 2*time.Second)
 		c.nodes[0].onOperation.Store(nil)

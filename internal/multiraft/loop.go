@@ -240,9 +240,7 @@ func (l *eventLoop) routeMessage(g *group, message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgStorageApply:
 	case raftpb.MsgStorageAppend:
-		if len(message.Responses) > 0 {
-			l.runAfterSync(g.log.RequiredCount(), syncWaiter{group: g, node: g.node, messages: message.Responses})
-		}
+		l.routeAppendResponses(g, message.Responses)
 	case raftpb.MsgVote:
 		// A candidate that won before its term was durable could lead that term twice.
 		l.runAfterSync(g.log.RequiredCount(), syncWaiter{group: g, node: g.node, messages: []*raftpb.Message{message}})
@@ -257,6 +255,21 @@ func (l *eventLoop) routeMessage(g *group, message *raftpb.Message) {
 		}
 	default:
 		l.sendMessage(g, message)
+	}
+}
+
+// routeAppendResponses holds responses until g's records are durable, except a leader's MsgStorageAppendResp.
+//
+// That message only lets Raft read the entries from the log and apply the committed ones. The leader's own
+// acknowledgement is a MsgAppResp, which waits. So a majority of followers can commit without the leader's disk.
+func (l *eventLoop) routeAppendResponses(g *group, responses []*raftpb.Message) {
+	lastIndex := len(responses) - 1
+	if (g.leadership != nil) && (lastIndex >= 0) && (responses[lastIndex].GetType() == raftpb.MsgStorageAppendResp) {
+		l.step(g, responses[lastIndex])
+		responses = responses[:lastIndex]
+	}
+	if len(responses) > 0 {
+		l.runAfterSync(g.log.RequiredCount(), syncWaiter{group: g, node: g.node, messages: responses})
 	}
 }
 

@@ -1,0 +1,99 @@
+package multiraft
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func TestCommitWaitsForTheFastestMajorityOfDisks(t *testing.T) {
+	const syncDelay = 300 * time.Millisecond
+	for name, test := range map[string]struct {
+		voterCount    int
+		slowNodeIDs   []uint32
+		needsSlowDisk bool
+	}{
+		"leader of 3":              {3, []uint32{1}, false},
+		"leader and follower of 3": {3, []uint32{1, 2}, true},
+		"followers of 3":           {3, []uint32{2, 3}, true},
+		"leader and follower of 5": {5, []uint32{1, 2}, false},
+		"majority of 5":            {5, []uint32{1, 2, 3}, true},
+		"only voter":               {1, []uint32{1}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, test.voterCount, test.voterCount, 1)
+				c.moveLeaders(1)
+				for _, nodeID := range test.slowNodeIDs {
+					c.delayLogWrites(nodeID, syncDelay)
+				}
+				duration := c.commitEntry(0, 10)
+				require.Equal(t, test.needsSlowDisk, duration >= syncDelay, "the commit took %s", duration)
+			})
+		})
+	}
+}
+
+// The leader crashes with acknowledged entries that its log lacks, and then forms a majority with one follower.
+func TestLeaderCrashesBeforeItSyncsAppliedEntries(t *testing.T) {
+	for name, isFlushed := range map[string]bool{"database ahead of the log": true, "both behind": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, 3, 3, 2)
+				c.moveLeaders(1)
+				c.commitEntries(3, 10)
+				c.delayLogWrites(1, time.Second)
+				syncCount := c.getHost(1).SyncCount()
+				c.commitEntries(20, 500)
+				if isFlushed {
+					require.NoError(t, c.getHost(1).flushDatabase())
+				}
+				require.Equal(t, syncCount, c.getHost(1).SyncCount())
+				c.crash(1, 2, 3)
+				c.nodes[0].onOperation.Store(nil)
+				c.restart(1)
+				c.restart(2)
+				c.requireConvergence(1, 2)
+				c.crash(1, 2)
+				c.restart(1)
+				c.restart(3)
+				c.requireConvergence(1, 3)
+			})
+		})
+	}
+}
+
+// A former leader holds entries that Raft regards as stable. It must not acknowledge them before they are.
+func TestFormerLeaderAcknowledgesOnlySyncedEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const syncDelay = time.Second
+		c := startCluster(t, 3, 3, 1)
+		c.moveLeaders(1)
+		c.commitEntries(1, 10)
+		syncedIndex := c.getHost(1).getGroup(0).appliedIndex.Load()
+		startTime := time.Now()
+		c.faults.Store(&networkFaults{isBlocked: func(fromID, toID uint32, batch []byte) bool {
+			header, body, _ := parseBatch(batch)
+			if (fromID != 1) || (header.kind != kindMessages) || (time.Since(startTime) >= syncDelay) {
+				return false
+			}
+			messages, _ := decodeMessages(body, fromID, toID)
+			for _, m := range messages {
+				if (m.messageType == raftpb.MsgAppResp) && !m.message.GetReject() && (m.index > syncedIndex) {
+					t.Errorf("node 1 acknowledged index %d, but has synced only index %d", m.index, syncedIndex)
+				}
+			}
+			return false
+		}})
+		c.delayLogWrites(1, syncDelay)
+		c.commitEntries(5, 10)
+		c.moveLeaders(2)
+		require.Less(t, time.Since(startTime), syncDelay/2)
+		time.Sleep(syncDelay)
+		c.nodes[0].onOperation.Store(nil)
+		c.requireConvergence(1, 2, 3)
+	})
+}
