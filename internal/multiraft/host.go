@@ -35,6 +35,8 @@ type Host struct {
 	nodeID    atomic.Uint32 // 0 until Start
 	syncCount atomic.Uint64
 	tickCount atomic.Int64
+	// catchUpEndTick ends IsCatchingUp.
+	catchUpEndTick atomic.Int64
 	// syncNanoseconds is a moving average over the log writes.
 	syncNanoseconds atomic.Int64
 	groups          atomic.Pointer[map[uint32]*group] // copy-on-write, replaced by the event loop

@@ -164,10 +164,12 @@ func (l *eventLoop) transferLeadership(g *group, isEligible func(replicaID uint6
 }
 
 // TransferLeadership asks the local leader of a group to hand over to the voter on
-// nodeID. It never blocks, and does nothing unless that voter is healthy.
+// nodeID. It never blocks, and does nothing unless that voter is healthy and its host is not catching up.
 func (h *Host) TransferLeadership(groupID uint32, nodeID uint32) {
 	h.postToGroup(groupID, func(g *group) {
-		h.loop.transferLeadership(g, func(replicaID uint64) bool { return getNodeID(replicaID) == nodeID })
+		h.loop.transferLeadership(g, func(replicaID uint64) bool {
+			return (getNodeID(replicaID) == nodeID) && !h.loop.peers[nodeID].contact.isCatchingUp
+		})
 	})
 }
 

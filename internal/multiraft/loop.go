@@ -388,6 +388,7 @@ func (l *eventLoop) tick() {
 			l.releaseRedirects(g)
 		}
 		l.evictEntries(g)
+		l.detectApplyBacklog(g)
 	}
 	l.host.reads.tick(l.tickCount)
 	if l.tickCount%ticksPerRaftTick == 0 {

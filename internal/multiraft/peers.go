@@ -19,6 +19,7 @@ type contact struct {
 	// The ticks of the last batch of any kind, with flagHasContact, and with flagSharesGroup.
 	heardTick, liveTick, sharedTick int64
 	refusesLeadership               bool
+	isCatchingUp                    bool
 }
 
 // peerTable is updated by Receive, so a backlog in the inbox cannot make a peer look silent.
@@ -52,6 +53,7 @@ func (t *peerTable) recordBatch(header batchHeader, tick int64) {
 		return // Only batches from the event loop prove that it runs.
 	}
 	c.incarnation, c.refusesLeadership = header.incarnation, header.flags&flagRefusesLeadership != 0
+	c.isCatchingUp = header.flags&flagIsCatchingUp != 0
 	if header.flags&flagHasContact != 0 {
 		c.liveTick = tick
 	}
@@ -228,6 +230,9 @@ func (l *eventLoop) sendBatch(p *peer) {
 	}
 	if p.sharesGroup {
 		flags |= flagSharesGroup
+	}
+	if l.host.IsCatchingUp() {
+		flags |= flagIsCatchingUp
 	}
 	l.host.options.Transport.Send(p.nodeID, l.host.finishBatch(p.batch, p.nodeID, kindMessages, flags))
 	p.batch = startBatch(p.batch)

@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
@@ -14,6 +16,8 @@ import (
 type sequenceMachine struct {
 	prefix []byte
 	count  uint64
+	// applyNanoseconds is the simulated duration of each Apply.
+	applyNanoseconds atomic.Int64
 }
 
 func makeRowKey(prefix []byte, position uint64) []byte {
@@ -38,6 +42,7 @@ func (m *sequenceMachine) Load(reader pebble.Reader) (err error) {
 }
 
 func (m *sequenceMachine) Apply(batch *pebble.Batch, _ uint64, data []byte) (any, error) {
+	time.Sleep(time.Duration(m.applyNanoseconds.Load()))
 	m.count++
 	return m.count, errors.Join(batch.Set(makeRowKey(m.prefix, m.count), data, nil), batch.Set(makeRowKey(m.prefix, 0), makeRowKey(nil, m.count), nil))
 }

@@ -32,6 +32,8 @@ const (
 	flagRefusesLeadership
 	// flagSharesGroup: the sender needs heartbeats from the receiver.
 	flagSharesGroup
+	// flagIsCatchingUp: the sender would stall a group that it began to lead now. v0.1.0 ignores it.
+	flagIsCatchingUp
 )
 
 type batchHeader struct {
