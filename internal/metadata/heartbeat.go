@@ -3,6 +3,7 @@ package metadata
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -11,26 +12,28 @@ import (
 // delayHistory holds the replication delays at the latest heartbeats. The server filters them itself, because a slow
 // server can cause elections, and each new control leader starts without a history.
 type delayHistory struct {
+	medianMicroseconds atomic.Uint64
+
 	mutex     sync.Mutex
 	samples   [9]time.Duration
 	nextIndex int
 }
 
-func (h *delayHistory) addSample(delay time.Duration) (median time.Duration) {
+func (h *delayHistory) addSample(delay time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.samples[h.nextIndex] = delay
 	h.nextIndex = (h.nextIndex + 1) % len(h.samples)
 	sorted := slices.Sorted(slices.Values(h.samples[:]))
-	return sorted[len(sorted)/2]
+	h.medianMicroseconds.Store(uint64(max(sorted[len(sorted)/2].Microseconds(), 1)))
 }
 
 // fillHeartbeat reports the groups that the server leads. It reads only cached state.
 func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 	request.SyncCount = &protocol.SyncCount{StoreId: s.host.StoreID(), Count: s.host.SyncCount()}
 	request.MountPoint = s.options.Node.MountPoint
-	delay := s.delays.addSample(s.host.GetSyncDuration() + s.transport.pool.GetMinRoundTripTime())
-	request.ReplicationDelayUs = uint64(max(delay.Microseconds(), 1))
+	s.delays.addSample(s.host.GetSyncDuration() + s.transport.pool.GetMinRoundTripTime())
+	request.ReplicationDelayUs = s.delays.medianMicroseconds.Load()
 	activity := &protocol.Activity{}
 	activity.CommitLatencyCounts, activity.CommitCount = s.metrics.commitLatency.listCounts()
 	activity.LookupLatencyCounts, activity.LookupCount = s.metrics.lookupLatency.listCounts()

@@ -92,10 +92,16 @@ func (r *rateSampler) sampleRates() *requestRates {
 }
 
 func (s *Server) handleGetRequestRate(call *rpc.Call, request *protocol.GetRequestRateRequest) {
+	if s.host.IsCatchingUp() {
+		call.Fail(protocol.Errorf(protocol.Code_UNAVAILABLE, "the server has a backlog of log entries to apply"))
+		return
+	}
 	rates := s.forwarding.rates.Load()
 	forwardedRate := sumRates(rates.forwardedByLeaderID) - rates.forwardedByLeaderID[request.LeaderNodeId]
 	rate := rates.commits + rates.batches + rates.directLookups + forwardedRate
-	call.Reply(&protocol.GetRequestRateResponse{RequestsPerSecond: uint32(rate)})
+	call.Reply(&protocol.GetRequestRateResponse{
+		RequestsPerSecond: uint32(rate), ReplicationDelayUs: s.delays.medianMicroseconds.Load(),
+	})
 }
 
 // runRouteUpdates samples the server's request rates, and keeps the routes of its shards matched to them.
@@ -142,18 +148,23 @@ func (s *Server) computeRoutes(rates *requestRates, isCongested bool) map[uint32
 	if len(plan.shards) == 0 || plan.leaderRate <= minLeaderRate || view.Settings().Revision < protocol.Revision1 {
 		return nil
 	}
-	plan.peerRates = s.pollRequestRates(plan.leaderNodeID)
+	plan.peerRates = map[uint32]float64{}
+	plan.delaysUs = map[uint32]uint64{plan.leaderNodeID: s.delays.medianMicroseconds.Load()}
+	for nodeID, response := range s.pollRequestRates(plan.leaderNodeID) {
+		plan.peerRates[nodeID] = float64(response.RequestsPerSecond)
+		plan.delaysUs[nodeID] = response.ReplicationDelayUs
+	}
 	return plan.computeRoutes()
 }
 
 // pollRequestRates returns, by node ID, the rates of the metadata servers that answer. It omits those on this
 // server's host, which share its network interface and processors.
-func (s *Server) pollRequestRates(nodeID uint32) map[uint32]float64 {
+func (s *Server) pollRequestRates(nodeID uint32) map[uint32]*protocol.GetRequestRateResponse {
 	ctx, cancel := context.WithTimeout(s.ctx, ratePollTimeout)
 	defer cancel()
 	localHost, _, _ := net.SplitHostPort(s.options.Node.Address)
 	message := &protocol.GetRequestRateRequest{LeaderNodeId: nodeID}
-	rates := map[uint32]float64{}
+	rates := map[uint32]*protocol.GetRequestRateResponse{}
 	var mutex sync.Mutex
 	var polls sync.WaitGroup
 	for _, node := range s.options.Router.View().Nodes() {
@@ -171,7 +182,7 @@ func (s *Server) pollRequestRates(nodeID uint32) map[uint32]float64 {
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			rates[node.Id] = float64(response.RequestsPerSecond)
+			rates[node.Id] = response
 		})
 	}
 	polls.Wait()
