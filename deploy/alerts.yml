@@ -80,6 +80,14 @@ groups:
         annotations:
           summary: "{{ $value }} nodes send no heartbeats."
           description: "cpstore status names them. Restart them, or drain those that will not return."
+      - alert: CpstoreMetadataServerSlow
+        # A marked server has no load, so its mark clears and returns. The range covers those gaps.
+        expr: max(max_over_time(cpstore_cluster_slow_nodes[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} metadata servers are too slow to lead."
+          description: "cpstore status names them. Check their disks, network links and processors, or drain them."
       - alert: CpstoreClockSkew
         expr: max(cpstore_cluster_max_clock_skew_seconds) > 10
         for: 5m

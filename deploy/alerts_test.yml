@@ -10,6 +10,7 @@ tests:
       - {series: 'cpstore_cluster_unreadable_stripes{instance="metadata-1"}', values: 0x90}
       - {series: 'cpstore_cluster_degraded_stripes{instance="metadata-1"}', values: 0x90}
       - {series: 'cpstore_cluster_down_nodes{instance="metadata-1"}', values: 0x90}
+      - {series: 'cpstore_cluster_slow_nodes{instance="metadata-1"}', values: 0x90}
       - {series: 'cpstore_cluster_uncounted_shards{instance="metadata-1"}', values: 0x90}
       - {series: 'cpstore_cluster_unconfirmed_recovery_shards{instance="metadata-1"}', values: 0x90}
       - {series: 'cpstore_cluster_missing_failure_domains{instance="metadata-1"}', values: 0x90}
@@ -80,6 +81,7 @@ tests:
       - {series: 'cpstore_cluster_unreadable_stripes{instance="metadata-1"}', values: 1x90}
       - {series: 'cpstore_cluster_degraded_stripes{instance="metadata-1"}', values: 500x90}
       - {series: 'cpstore_cluster_down_nodes{instance="metadata-1"}', values: 3x90}
+      - {series: 'cpstore_cluster_slow_nodes{instance="metadata-1"}', values: 3x90}
       - {series: 'cpstore_cluster_uncounted_shards{instance="metadata-1"}', values: 1x90}
       - {series: 'cpstore_cluster_unconfirmed_recovery_shards{instance="metadata-1"}', values: 1x90}
       - {series: 'cpstore_cluster_missing_failure_domains{instance="metadata-1"}', values: 1x90}
@@ -114,6 +116,7 @@ tests:
           - {labels: '{alertname="CpstoreDisksOffline"}', value: 1}
           - {labels: '{alertname="CpstorePutsRefused"}', value: 1}
           - {labels: '{alertname="CpstoreShardsUnderReplicated"}', value: 1}
+          - {labels: '{alertname="CpstoreMetadataServerSlow"}', value: 1}
           - {labels: '{alertname="CpstoreCapacityLow"}', value: 1}
           - {labels: '{alertname="CpstoreDiskNearlyFull"}', value: 1}
           - {labels: '{alertname="CpstoreRepairStalled"}', value: 1}
@@ -125,6 +128,7 @@ tests:
     input_series:
       - {series: 'cpstore_cluster_map_epoch{instance="metadata-1"}', values: 7x90}
       - {series: 'cpstore_cluster_down_nodes{instance="metadata-1"}', values: 0x60 1 1 1 0x30}
+      - {series: 'cpstore_cluster_slow_nodes{instance="metadata-1"}', values: 0x60 1 1 1 0x30}
       - {series: 'cpstore_cluster_under_replicated_shards{instance="metadata-1"}', values: 0x60 33 33 33 0x30}
       - {series: 'cpstore_cluster_degraded_stripes{instance="metadata-1"}', values: 9000-100x90}
       - {series: 'cpstore_cluster_queued_deletes{instance="metadata-1"}', values: 900000-1000x90}

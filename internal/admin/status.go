@@ -26,6 +26,7 @@ type Status struct {
 	DegradedStripeCount       uint64 `json:"degraded_stripe_count"`
 	UnreadableStripeCount     uint64 `json:"unreadable_stripe_count"`
 	DownNodeCount             int    `json:"down_node_count"`
+	SlowNodeCount             int    `json:"slow_node_count"`
 	// MaxClockSkewMs is the largest absolute NodeStatus.ClockSkewMs.
 	MaxClockSkewMs int64 `json:"max_clock_skew_ms"`
 	// UncountedShardCount counts the shards whose stripe counts do not yet reflect the present failures.
@@ -179,6 +180,9 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 		status.addDivergences(view, reported)
 		if reported.IsDown {
 			status.DownNodeCount++
+		}
+		if node.IsSlow {
+			status.SlowNodeCount++
 		}
 		status.MaxClockSkewMs = max(status.MaxClockSkewMs, reported.ClockSkewMs, -reported.ClockSkewMs)
 		status.Nodes = append(status.Nodes, NodeStatus{

@@ -34,6 +34,7 @@ func TestLeaderExportsEveryMetricOfTheAlertRules(t *testing.T) {
 		{GroupId: 1, QueuedDeleteCount: 6, Repair: &protocol.RepairReport{DegradedStripeCount: 4, UnreadableStripeCount: 1}},
 	}}}
 	observed.indexReports(f.View)
+	f.Node(1).IsSlow = true
 	registry := prometheus.NewRegistry()
 	m := newMetrics(registry)
 	m.setStatus(buildStatus(f.View, observed))
@@ -48,6 +49,7 @@ func TestLeaderExportsEveryMetricOfTheAlertRules(t *testing.T) {
 		"cpstore_cluster_leaderless_shards":                       3,
 		"cpstore_cluster_under_replicated_shards":                 5,
 		"cpstore_cluster_down_nodes":                              2,
+		"cpstore_cluster_slow_nodes":                              1,
 		"cpstore_cluster_free_bytes":                              60 * gibibyte,
 		"cpstore_cluster_max_disk_used_ratio":                     0.9,
 	})
