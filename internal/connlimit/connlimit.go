@@ -1,4 +1,4 @@
-// Package connlimit bounds what peers without credentials can hold of an HTTP server.
+// Package connlimit bounds what peers without credentials, and single access keys, can hold of an HTTP server.
 //
 // A connection is anonymous until a handler calls Authenticate. Anonymous connections share a memory budget. At its
 // limit the peer address that holds the most loses its oldest connection, so a new connection is always admitted,
@@ -24,20 +24,22 @@ const (
 
 // Limits configures a Listener.
 type Limits struct {
-	MaxAnonymousBytes     int
-	MaxAuthenticatedCount int
+	MaxAnonymousBytes int
+	// MaxAuthenticatedCount is the limit of a Budget.
+	MaxAuthenticatedCount int64
 }
 
 // Listener applies Limits to its connections. The server's ConnContext must be ConnContext.
 type Listener struct {
 	net.Listener
 	limits Limits
+	// authenticated counts the authenticated connections by the access key of their first request.
+	authenticated *Budget[string]
 
 	// mutex guards the fields below, and the accounting fields of every connection.
-	mutex              sync.Mutex
-	peers              map[string]*peer
-	anonymousBytes     int
-	authenticatedCount int
+	mutex          sync.Mutex
+	peers          map[string]*peer
+	anonymousBytes int
 }
 
 // peer holds the anonymous connections of one host, oldest first.
@@ -58,11 +60,14 @@ type connection struct {
 	element      *list.Element
 	chargedBytes int
 	isClosed     bool
+	// reservation is set if isAuthenticated is.
+	reservation Reservation[string]
 }
 
 // NewListener wraps a plain listener. TLS goes on top of it, so that handshakes are charged.
 func NewListener(listener net.Listener, limits Limits) *Listener {
-	return &Listener{Listener: listener, limits: limits, peers: map[string]*peer{}}
+	authenticated := NewBudget[string](limits.MaxAuthenticatedCount)
+	return &Listener{Listener: listener, limits: limits, authenticated: authenticated, peers: map[string]*peer{}}
 }
 
 // Accept implements net.Listener.
@@ -98,7 +103,7 @@ func ConnContext(ctx context.Context, conn net.Conn) context.Context {
 
 // Authenticate exempts a request's connection from the anonymous budget. It returns false,
 // and leaves the connection anonymous, at MaxAuthenticatedCount or if the connection is closed.
-func Authenticate(ctx context.Context) bool {
+func Authenticate(ctx context.Context, keyID string) bool {
 	c := ctx.Value(contextKey{}).(*connection)
 	if c.isAuthenticated.Load() {
 		return true
@@ -106,11 +111,15 @@ func Authenticate(ctx context.Context) bool {
 	l := c.listener
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if c.element == nil || l.authenticatedCount >= l.limits.MaxAuthenticatedCount {
+	if c.element == nil {
+		return false
+	}
+	acquired, isAcquired := l.authenticated.TryAcquire(keyID, 1)
+	if !isAcquired {
 		return false
 	}
 	l.releaseLocked(c)
-	l.authenticatedCount++
+	c.reservation = acquired
 	c.isAuthenticated.Store(true)
 	return true
 }
@@ -136,7 +145,7 @@ func (c *connection) Close() error {
 	l.mutex.Lock()
 	l.releaseLocked(c)
 	if c.isAuthenticated.Load() && !c.isClosed {
-		l.authenticatedCount--
+		c.reservation.Release()
 	}
 	c.isClosed = true
 	l.mutex.Unlock()

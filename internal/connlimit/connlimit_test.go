@@ -18,11 +18,14 @@ type connectionPair struct {
 }
 
 // startListener returns a function that connects from a host. The budget holds four idle anonymous connections.
-func startListener(t *testing.T) func(host string) connectionPair {
+func startListener(t *testing.T, maxAuthenticatedCount int64) func(host string) connectionPair {
 	network := simnet.New()
 	plain, err := network.Host("server").Listen("server:80")
 	require.NoError(t, err)
-	limits := connlimit.Limits{MaxAnonymousBytes: 4 * connlimit.ConnectionBytes, MaxAuthenticatedCount: 1}
+	limits := connlimit.Limits{
+		MaxAnonymousBytes:     4 * connlimit.ConnectionBytes,
+		MaxAuthenticatedCount: maxAuthenticatedCount,
+	}
 	listener := connlimit.NewListener(plain, limits)
 	return func(host string) connectionPair {
 		client, err := network.Host(host).Dial(t.Context(), "server:80")
@@ -34,9 +37,9 @@ func startListener(t *testing.T) func(host string) connectionPair {
 }
 
 func TestLargestPeerLosesItsOldestAnonymousConnection(t *testing.T) {
-	connect := startListener(t)
+	connect := startListener(t, 1)
 	authenticated, other := connect("noisy"), connect("quiet")
-	require.True(t, connlimit.Authenticate(authenticated.ctx))
+	require.True(t, connlimit.Authenticate(authenticated.ctx, "key"))
 	var anonymous []connectionPair
 	for range 10 {
 		anonymous = append(anonymous, connect("noisy"))
@@ -49,7 +52,7 @@ func TestLargestPeerLosesItsOldestAnonymousConnection(t *testing.T) {
 }
 
 func TestReceivedBytesAreCharged(t *testing.T) {
-	connect := startListener(t)
+	connect := startListener(t, 1)
 	idle, sending := connect("quiet"), connect("noisy")
 	data := make([]byte, 8<<10)
 	_, err := sending.client.Write(data)
@@ -60,13 +63,22 @@ func TestReceivedBytesAreCharged(t *testing.T) {
 }
 
 func TestAuthenticatedConnectionsAreLimited(t *testing.T) {
-	connect := startListener(t)
+	connect := startListener(t, 1)
 	first, second, third := connect("client"), connect("client"), connect("client")
-	require.True(t, connlimit.Authenticate(first.ctx))
-	require.True(t, connlimit.Authenticate(first.ctx))
-	require.False(t, connlimit.Authenticate(second.ctx))
+	require.True(t, connlimit.Authenticate(first.ctx, "key"))
+	require.True(t, connlimit.Authenticate(first.ctx, "key"))
+	require.False(t, connlimit.Authenticate(second.ctx, "key"))
 	require.NoError(t, first.server.Close())
 	_ = first.server.Close() // A repeated Close frees no second slot.
-	require.True(t, connlimit.Authenticate(second.ctx))
-	require.False(t, connlimit.Authenticate(third.ctx))
+	require.True(t, connlimit.Authenticate(second.ctx, "key"))
+	require.False(t, connlimit.Authenticate(third.ctx, "key"))
+}
+
+func TestOneKeyCannotTakeEveryAuthenticatedConnection(t *testing.T) {
+	const limit = 64
+	connect := startListener(t, limit)
+	for index := range limit + 1 {
+		require.Equal(t, index < limit, connlimit.Authenticate(connect("client").ctx, "noisy"))
+	}
+	require.True(t, connlimit.Authenticate(connect("client").ctx, "quiet"))
 }

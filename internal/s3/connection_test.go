@@ -87,16 +87,24 @@ func (f *fixture) startPipeGateway() (handler http.Handler, dial func() *rawConn
 func TestRequestPastLimitGetsSlowDown(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		handler, dial := f.startPipeGateway()
-		activeCount := s3.GetActiveCount(handler)
-		activeCount.Store(s3.MaxActiveRequests - 1)
+		for range s3.MaxActiveRequests - 1 {
+			require.True(f, s3.AddActiveRequest(handler, f.credentials.AccessKeyID))
+		}
 		dial().sendHeader("GET /runs").receive().requireOK()
 		synctest.Wait()
-		require.EqualValues(f, s3.MaxActiveRequests-1, activeCount.Load())
+		require.True(f, s3.AddActiveRequest(handler, f.credentials.AccessKeyID), "a finished request is still counted")
 
-		activeCount.Store(s3.MaxActiveRequests)
 		dial().sendHeader("GET /runs").receive().requireError(http.StatusServiceUnavailable, "SlowDown")
 		synctest.Wait()
-		require.EqualValues(f, s3.MaxActiveRequests, activeCount.Load())
+		require.False(f, s3.AddActiveRequest(handler, f.credentials.AccessKeyID), "a refusal lowered the count")
+
+		// Other flows use the reserve.
+		statusLine, err := dial().sendHeader("HEAD /runs").reader.ReadString('\n')
+		require.NoError(f, err)
+		require.Equal(f, "HTTP/1.1 200 OK\r\n", statusLine)
+		other := dial()
+		other.fixture = f.withReadWriteKey()
+		other.sendHeader("GET /runs").receive().requireOK()
 	})
 }
 

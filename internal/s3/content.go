@@ -37,6 +37,8 @@ type content struct {
 	limit     sizeLimit
 	readBytes int64
 	isAtEnd   bool
+	// admittedBytes is the offset up to which the scheduler has admitted a large transfer.
+	admittedBytes int64
 
 	pipeline                          digest.Pipeline
 	md5Hash, sha256Hash, checksumHash hash.Hash
@@ -70,6 +72,9 @@ func (b *content) Read(destination []byte) (int, error) {
 	if b.isAtEnd {
 		return 0, io.EOF
 	}
+	if isLargeTransfer(b.size) && (b.readBytes != b.size) {
+		destination = b.admitRead(destination)
+	}
 	if err := b.call.checkRevocation(); err != nil {
 		return 0, err
 	}
@@ -84,6 +89,15 @@ func (b *content) Read(destination []byte) (int, error) {
 	}
 	b.pipeline.Write(destination[:count])
 	return count, err
+}
+
+// admitRead waits for the scheduler at the start of each block, and ends destination at the end of the block.
+func (b *content) admitRead(destination []byte) []byte {
+	if b.readBytes == b.admittedBytes {
+		b.call.admitBlock(uploadCostFactor * readBlockBytes)
+		b.admittedBytes += readBlockBytes
+	}
+	return destination[:min(len(destination), int(b.admittedBytes-b.readBytes))]
 }
 
 // getStageSize returns the size in the convention of client.PutOptions.

@@ -2,9 +2,23 @@ package s3
 
 import (
 	"net/http"
-	"sync/atomic"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/s3/scheduler"
 )
 
-const MaxActiveRequests = maxActiveRequests
+const (
+	MaxActiveRequests = maxActiveRequests
+	ContentionTimeout = contentionTimeout
+)
 
-func GetActiveCount(handler http.Handler) *atomic.Int64 { return &handler.(*gateway).activeCount }
+// AddActiveRequest counts a request of keyID that never ends, and reports whether it was admitted.
+func AddActiveRequest(handler http.Handler, keyID string) bool {
+	_, isAcquired := handler.(*gateway).requestBudget.TryAcquire(flow{keyID: keyID, class: requestClass}, 1)
+	return isAcquired
+}
+
+// SetRoundDuration simulates a saturated CPU. It must precede the first request.
+func SetRoundDuration(handler http.Handler, duration time.Duration) {
+	handler.(*gateway).scheduler = scheduler.New[flow](func() { time.Sleep(duration) })
+}

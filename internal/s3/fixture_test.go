@@ -113,6 +113,10 @@ func (f *fixture) withGrants(grants ...admin.Grant) *fixture {
 	return f.withCredentials(key.ID, key.Secret)
 }
 
+func (f *fixture) withReadWriteKey() *fixture {
+	return f.withGrants(admin.Grant{Bucket: bucket, CanRead: true, CanWrite: true})
+}
+
 func (f *fixture) newSDKClient() *sdk.Client {
 	return sdk.New(sdk.Options{
 		Region: s3.DefaultRegion, BaseEndpoint: new(f.scheme + "://" + f.address), UsePathStyle: true, HTTPClient: f.httpClient, RetryMaxAttempts: 1,

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -60,8 +59,7 @@ func (c *call) getObject() error {
 	if err := selectRange(reader, selected.offset, selected.length); err != nil {
 		return err
 	}
-	_, err = reader.WriteTo(&responseBody{call: c, status: selected.status})
-	return err
+	return c.sendBody(reader, selected)
 }
 
 // selectRange makes reader deliver a non-empty range of its version.
@@ -149,28 +147,4 @@ func (c *call) addChecksumHeaders(info *client.ObjectInfo, systemMetadata map[st
 	if strings.EqualFold(c.request.Header.Get("X-Amz-Checksum-Mode"), "ENABLED") {
 		c.setChecksumHeaders(findChecksum(systemMetadata), getChecksumType(info.SystemMetadata))
 	}
-}
-
-// responseBody delays the status until the first verified bytes exist, so that
-// an unreadable object gets an error response.
-type responseBody struct {
-	call   *call
-	status int
-}
-
-func (b *responseBody) Write(data []byte) (int, error) {
-	writtenBytes := 0
-	for block := range slices.Chunk(data, writeBlockBytes) {
-		if err := b.call.checkRevocation(); err != nil {
-			return writtenBytes, err
-		}
-		if b.call.status == 0 {
-			b.call.writeHeader(b.status)
-		}
-		count, err := b.call.response.Write(block)
-		if writtenBytes += count; err != nil {
-			return writtenBytes, err
-		}
-	}
-	return writtenBytes, nil
 }

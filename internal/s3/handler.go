@@ -13,7 +13,6 @@ import (
 	"runtime/debug"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +23,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/connlimit"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/internal/s3/apierror"
+	"github.com/curlew-genomics/cpstore/internal/s3/scheduler"
 	"github.com/curlew-genomics/cpstore/internal/s3/sigv4"
 )
 
@@ -52,9 +52,11 @@ type Options struct {
 type gateway struct {
 	Options
 	verifier        *sigv4.Verifier
-	transferBudget  *budget
-	xmlBudget       *budget
-	activeCount     atomic.Int64
+	scheduler       *scheduler.Scheduler[flow]
+	contention      contentionDetector
+	requestBudget   budget
+	transferBudget  budget
+	xmlBudget       budget
 	pipelineSlots   chan struct{}
 	requestCount    *prometheus.CounterVec
 	requestDuration *prometheus.HistogramVec
@@ -72,6 +74,8 @@ func NewHandler(options Options) http.Handler {
 	return &gateway{
 		Options:        options,
 		verifier:       sigv4.NewVerifier(options.Region),
+		scheduler:      scheduler.New[flow](scheduler.WaitForNetworkPoll),
+		requestBudget:  newBudget(maxActiveRequests, "requests in progress"),
 		transferBudget: newBudget(maxLargeTransfers, "large transfers"),
 		xmlBudget:      newBudget(xmlBudgetBytes, "bytes of large XML bodies"),
 		pipelineSlots:  make(chan struct{}, maxPipelinedUploads),
@@ -102,7 +106,7 @@ type call struct {
 	authorization *sigv4.Authorization
 	chunkSigner   sigv4.ChunkSigner
 
-	reservations []reservation
+	reservations []connlimit.Reservation[flow]
 	// hasBodyTimedOut tells a timeout from a disconnect: net/http cancels ctx after either.
 	hasBodyTimedOut bool
 	// status is 0 until the response header is written.
@@ -160,7 +164,7 @@ func (c *call) admitRequest() error {
 	if err := c.authenticate(); err != nil {
 		return err
 	}
-	if !connlimit.Authenticate(c.ctx) {
+	if !connlimit.Authenticate(c.ctx, c.authorization.AccessKey) {
 		return apierror.SlowDown.Errorf("the gateway has %d authenticated connections, which is its limit", maxConnections)
 	}
 	return nil
@@ -190,10 +194,9 @@ func (c *call) serve() error {
 }
 
 func (c *call) runOperation() error {
-	activeCount := c.activeCount.Add(1)
-	defer c.activeCount.Add(-1)
-	if activeCount > maxActiveRequests {
-		return apierror.SlowDown.Errorf("the gateway has %d requests in progress, which is its limit", maxActiveRequests)
+	defer c.releaseBudgets()
+	if err := c.admitOperation(); err != nil {
+		return err
 	}
 	if err := c.selectOperation(); err != nil {
 		return err
@@ -210,7 +213,6 @@ func (c *call) runOperation() error {
 			return err
 		}
 	}
-	defer c.releaseBudgets()
 	return c.operation.handle(c)
 }
 

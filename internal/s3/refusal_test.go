@@ -89,6 +89,7 @@ func TestLargeTransfersAreLimited(t *testing.T) {
 		f.send("PUT /runs/copy", nil, "X-Amz-Copy-Source: runs/large").requireError(http.StatusServiceUnavailable, "SlowDown")
 		f.put("/runs/small", small)
 		f.requireContent("/runs/small", small)
+		f.withReadWriteKey().requireContent("/runs/large", large)
 
 		// A request that is waiting is admitted when another ends.
 		time.AfterFunc(5*time.Second, func() { stalled.Close() })
@@ -108,6 +109,7 @@ func TestLargeXMLBodiesShareBudget(t *testing.T) {
 		}
 		f.send("POST /runs?delete", formatDeletion(20)).requireError(http.StatusServiceUnavailable, "SlowDown")
 		f.send("POST /runs?delete", formatDeletion(1)).requireOK()
+		f.withReadWriteKey().send("POST /runs?delete", formatDeletion(20)).requireOK()
 		stalled.Close()
 		f.send("POST /runs?delete", formatDeletion(20)).requireOK()
 	})

@@ -1,0 +1,58 @@
+package s3
+
+import (
+	"io"
+	"slices"
+)
+
+// responseBody delays the status until the first verified bytes exist, so that
+// an unreadable object gets an error response.
+type responseBody struct {
+	call *call
+	selection
+	writtenBytes int64
+	// admittedBytes is the offset up to which the scheduler has admitted a large transfer.
+	admittedBytes int64
+}
+
+// sendBody sends the status and the bytes of selected, which source delivers.
+func (c *call) sendBody(source io.WriterTo, selected selection) error {
+	body := &responseBody{call: c, selection: selected}
+	body.admitNextBlock()
+	_, err := source.WriteTo(body)
+	return err
+}
+
+// admitNextBlock precedes the source's read of a block, so that the scheduler also paces the reads of fragments.
+func (b *responseBody) admitNextBlock() {
+	byteCount := min(b.length-b.admittedBytes, writeBlockBytes)
+	if isLargeTransfer(b.length) && (b.writtenBytes >= b.admittedBytes) && (byteCount > 0) {
+		b.call.admitBlock(int(byteCount))
+		b.admittedBytes += byteCount
+	}
+}
+
+func (b *responseBody) Write(data []byte) (int, error) {
+	totalCount := 0
+	for block := range slices.Chunk(data, writeBlockBytes) {
+		err := b.writeBlock(block)
+		if err != nil {
+			return totalCount, err
+		}
+		totalCount += len(block)
+		b.admitNextBlock()
+	}
+	return totalCount, nil
+}
+
+func (b *responseBody) writeBlock(block []byte) error {
+	if err := b.call.checkRevocation(); err != nil {
+		return err
+	}
+	if b.call.status == 0 {
+		b.call.writeHeader(b.status)
+	}
+	b.writtenBytes += int64(len(block))
+	_, err := b.call.response.Write(block)
+	return err
+}
