@@ -98,6 +98,24 @@ A first version admitted large uploads through a memory semaphore and answered `
 wait. It was removed: the client already shrinks its stripes when its budget is spent, and htslib
 aborts an upload on one 503. Hash pipelines now fall back to inline hashing instead of waiting.
 
+### Batched writes below TLS
+
+Back on `http.Server`, a response of 64 KiB took three writes, and six with TLS. A buffer below TLS now joins them. Three
+alternating runs of 8 s on four cores, with the gateway's own CPU time per operation:
+
+| Load | Write calls | Without | With |
+|---|---|---|---|
+| `peak`, closed loop | 4.2, then 2.6 | 266; 267; 276 µs | 257; 254; 253 µs |
+| `peak` at 2,000 ops/s | 6.0, then 4.5 | 464; 459; 462 µs | 432; 450; 445 µs |
+| `peak` with TLS, closed loop | 5.9, then 2.7 | 346; 360; 374 µs | 339; 356; 338 µs |
+| Gets of 16 MiB with TLS | 1,078, then 178 | 32.2; 31.4; 29.5 ms | 28.9; 25.4; 26.2 ms |
+
+| Not kept | Why |
+|---|---|
+| A heap floor of 96 MiB | A sixth of the collections, but 506; 519; 513 µs against 514; 522; 538, and the same p99 |
+| One router for the node and its client | The node's own router carries only heartbeats and the map, and is absent from the profile |
+| A cache of stripes in the gateway | Four gateways would hit for most gets of `peak` (calculated), but the method allows no cache in a client |
+
 ## Memory at the limits
 
 Each limit bounded one request, but several did not bound a gateway. Resident memory, from about 110 MiB when idle:

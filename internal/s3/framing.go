@@ -24,14 +24,22 @@ const (
 
 type framingKey struct{}
 
-type framingListener struct{ net.Listener }
+// framingListener adds batching, TLS unless tlsConfig is nil, and the framing check to each connection.
+type framingListener struct {
+	net.Listener
+	tlsConfig *tls.Config
+}
 
 func (l framingListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return &framingConnection{halfCloser: conn.(halfCloser)}, nil
+	socket := &batchingConnection{halfCloser: conn.(halfCloser)}
+	if l.tlsConfig == nil {
+		return &framingConnection{halfCloser: socket, socket: socket}, nil
+	}
+	return &framingConnection{halfCloser: tls.Server(socket, l.tlsConfig), socket: socket}, nil
 }
 
 type halfCloser interface {
@@ -42,6 +50,7 @@ type halfCloser interface {
 // framingConnection lies above TLS, so it hides TLS from net/http: see isTLS.
 type framingConnection struct {
 	halfCloser
+	socket *batchingConnection
 
 	// mutex guards scan against the read with which net/http detects a disconnect.
 	mutex sync.Mutex
@@ -95,6 +104,14 @@ func (c *framingConnection) Read(data []byte) (int, error) {
 	defer c.mutex.Unlock()
 	c.scan.addData(data[:count])
 	return count, err
+}
+
+// Close omits the closing alert of TLS in mid-response, where it would wait behind a batch that the peer does not read.
+func (c *framingConnection) Close() error {
+	if c.socket.isBatching.Load() {
+		return c.socket.Close()
+	}
+	return c.halfCloser.Close()
 }
 
 // CloseWrite precedes the close of a connection with unread input, which resets it. Discarding that input lets

@@ -29,6 +29,8 @@ func NewServer(handler http.Handler, tlsConfig *tls.Config, logger *slog.Logger)
 	if tlsConfig != nil {
 		tlsConfig = tlsConfig.Clone()
 		tlsConfig.NextProtos = []string{"http/1.1"}
+		// Small first records let a browser render early. An S3 client needs the whole body.
+		tlsConfig.DynamicRecordSizingDisabled = true
 	}
 	s := &Server{tlsConfig: tlsConfig}
 	s.Server = &http.Server{
@@ -90,11 +92,7 @@ func (s *Server) Close() error {
 // Serve accepts connections from a plain listener, and closes it. It returns nil after Shutdown or Close.
 func (s *Server) Serve(listener net.Listener) error {
 	limits := connlimit.Limits{MaxAnonymousBytes: maxAnonymousBytes, MaxAuthenticatedCount: maxConnections}
-	listener = connlimit.NewListener(listener, limits)
-	if s.tlsConfig != nil {
-		listener = tls.NewListener(listener, s.tlsConfig)
-	}
-	err := s.Server.Serve(framingListener{listener})
+	err := s.Server.Serve(framingListener{Listener: connlimit.NewListener(listener, limits), tlsConfig: s.tlsConfig})
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}
