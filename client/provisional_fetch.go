@@ -18,13 +18,12 @@ type provisionalFetch struct {
 	offset, end int64
 
 	mutex sync.Mutex
-	// isClosed is set once no fetch may start any more. The other fields do not change afterwards.
+	// isClosed is set once no fetch may start any more. read and extentRead do not change afterwards.
 	isClosed bool
-	// cancel is nil unless a fetch has started.
-	cancel context.CancelFunc
-	read   plannedRead
-	// pieces is unbuffered, so that the fetch releases the data that nobody takes. It is closed afterwards.
-	pieces chan []*buffer.Buffer
+	// isInProgress holds from the start of a fetch until claimRead.
+	isInProgress bool
+	read         plannedRead
+	extentRead   stripeio.ExtentRead
 }
 
 // start is an rpc.Request.OnProvisional. It ignores all errors: the confirmed lookup and the regular read report them.
@@ -43,51 +42,43 @@ func (f *provisionalFetch) start(message []byte) {
 	if f.isClosed {
 		return
 	}
-	ctx, cancel := context.WithCancel(f.ctx)
 	f.isClosed = true
-	f.cancel = cancel
+	f.isInProgress = true
 	f.read = planStripeRead(stripe, f.offset, f.end)
-	f.pieces = make(chan []*buffer.Buffer)
-	go f.fetchPieces(ctx)
+	f.extentRead = f.client.transfer.NewExtentRead(f.ctx, stripe, f.read.extent)
+	f.extentRead.StartRequests()
 }
 
-func (f *provisionalFetch) fetchPieces(ctx context.Context) {
-	defer close(f.pieces)
-	pieces, err := f.client.readExtent(ctx, f.read, true)
-	if err != nil {
-		return
-	}
-	select {
-	case f.pieces <- pieces:
-	case <-ctx.Done():
-		stripeio.ReleaseAll(pieces)
-	}
-}
-
-// preventStart reports whether a fetch has started already.
-func (f *provisionalFetch) preventStart() bool {
+// claimRead prevents a later start, and reports whether the caller must end extentRead.
+func (f *provisionalFetch) claimRead() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	isInProgress := f.isInProgress
 	f.isClosed = true
-	return f.cancel != nil
+	f.isInProgress = false
+	return isInProgress
 }
 
 // takePieces ends the fetch. It returns the data of a confirmed read, or nil if no fetch has obtained those bytes.
-func (f *provisionalFetch) takePieces(read plannedRead) []*buffer.Buffer {
-	hasStarted := f.preventStart()
-	if !hasStarted {
+func (f *provisionalFetch) takePieces(ctx context.Context, read plannedRead) []*buffer.Buffer {
+	isClaimed := f.claimRead()
+	if !isClaimed {
 		return nil
 	}
-	defer f.cancel()
 	if f.read.extent != read.extent || !f.read.stripe.EqualVT(read.stripe) {
+		f.extentRead.CancelRequests()
 		return nil
 	}
-	return <-f.pieces
+	// The slot is taken only now, so that a Reader that is not being read holds none.
+	step := f.client.limiter.StartFetch()
+	pieces, err := f.extentRead.ReadPieces(ctx)
+	endStep(step, read.extent.Length, err)
+	return pieces
 }
 
 func (f *provisionalFetch) stop() {
-	hasStarted := f.preventStart()
-	if hasStarted {
-		f.cancel()
+	isClaimed := f.claimRead()
+	if isClaimed {
+		f.extentRead.CancelRequests()
 	}
 }

@@ -114,3 +114,16 @@ func TestProvisionalReplyOfDeposedLeaderIsNotDelivered(t *testing.T) {
 		require.EqualValues(t, 1, f.countProvisionalReplies())
 	})
 }
+
+func TestProvisionalFetchCompletesWithoutARead(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		data := testutil.GenerateBytes(smallSize)
+		f.putData("key", data)
+		f.setRoundTrip(roundTrip)
+		reader := f.openObject("key", client.GetOptions{})
+		defer reader.Close()
+		time.Sleep(client.DefaultTimeout + time.Second)
+		f.Network.Isolate("client")
+		requireRemainder(t, reader, data)
+	})
+}

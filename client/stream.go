@@ -168,7 +168,7 @@ func (s *stream) fetchNextExtent() ([]*buffer.Buffer, error) {
 	if err := s.startPrefetches(0); err != nil {
 		return nil, err
 	}
-	pieces := r.provisionalFetch.takePieces(read)
+	pieces := r.provisionalFetch.takePieces(r.ctx, read)
 	if pieces != nil {
 		return pieces, nil
 	}

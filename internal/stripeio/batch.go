@@ -120,7 +120,9 @@ func (b *batch) wait(ctx context.Context, callCount int, maxDelay time.Duration)
 		b.mutex.Lock()
 	}
 	completed := b.completed
-	b.completed, b.awaitedCount, b.hasFailure = nil, 0, false
+	b.completed = completed[len(completed):]
+	b.awaitedCount = 0
+	b.hasFailure = false
 	b.mutex.Unlock()
 	for _, call := range completed {
 		call.isInFlight = false

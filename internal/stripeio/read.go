@@ -46,25 +46,6 @@ type reading struct {
 	started, failed, redirected fragmentSet
 }
 
-// ReadExtent returns the verified bytes of an extent of a valid stripe, in order.
-// The caller releases the buffers.
-func (t *Transfer) ReadExtent(ctx context.Context, stripe *protocol.Stripe, extent erasure.Extent) ([]*buffer.Buffer, error) {
-	required := fragmentSet(1<<extent.FragmentCount-1) << extent.FirstFragment
-	r := t.newReading(stripe, required, extent.FirstBlock, extent.BlockCount)
-	r.enableSpreading()
-	blocks, err := r.readBlocks(ctx)
-	if err != nil {
-		return nil, err
-	}
-	pieces := blocks[extent.FirstFragment:][:extent.FragmentCount]
-	pieces[0].Bytes = pieces[0].Bytes[extent.Skip:]
-	for _, piece := range pieces {
-		piece.Bytes = piece.Bytes[:min(len(piece.Bytes), extent.Length)]
-		extent.Length -= len(piece.Bytes)
-	}
-	return pieces, nil
-}
-
 // ReadFragments returns whole fragments, copied or decoded, and verified against
 // stripe.Checksums. The caller releases the buffers.
 func (t *Transfer) ReadFragments(ctx context.Context, stripe *protocol.Stripe, fragmentIndexes []int) ([]*buffer.Buffer, error) {
@@ -78,7 +59,7 @@ func (t *Transfer) ReadFragments(ctx context.Context, stripe *protocol.Stripe, f
 		}
 		required |= 1 << index
 	}
-	blocks, err := t.newReading(stripe, required, 0, checksum.CountBlocks(stripe.FragmentSize())).readBlocks(ctx)
+	blocks, err := t.newReading(ctx, stripe, required, 0, checksum.CountBlocks(stripe.FragmentSize())).readBlocks(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -101,20 +82,27 @@ func ReleaseAll(buffers []*buffer.Buffer) {
 	}
 }
 
-func (t *Transfer) newReading(stripe *protocol.Stripe, required fragmentSet, firstBlock, blockCount int) *reading {
-	return &reading{
+func (t *Transfer) newReading(
+	ctx context.Context, stripe *protocol.Stripe, required fragmentSet, firstBlock, blockCount int,
+) *reading {
+	r := &reading{
 		transfer: t, view: t.router.View(), stripe: stripe,
 		required: required, firstBlock: firstBlock, blockCount: blockCount,
 		blocks: make([]*buffer.Buffer, len(stripe.DiskIds)),
 	}
-}
-
-// readBlocks returns a slice indexed by fragment, in which the required elements are set.
-func (r *reading) readBlocks(ctx context.Context) ([]*buffer.Buffer, error) {
 	requestBytes := min(r.blockCount*checksum.BlockSize, r.stripe.FragmentSize()-r.firstBlock*checksum.BlockSize)
 	r.initialize(r.transfer.router.Pool(), &r.transfer.reads, r.required.getCount(), requestBytes)
 	deadline, _ := ctx.Deadline()
 	r.deadline = cmp.Or(deadline, r.startedAt.Add(r.transfer.Timeout))
+	return r
+}
+
+// readBlocks returns a slice indexed by fragment, in which the required elements are set.
+func (r *reading) readBlocks(ctx context.Context) ([]*buffer.Buffer, error) {
+	// The requests that StartRequests sent may have been answered long ago, and must not count as stragglers.
+	for _, completed := range r.wait(ctx, 0, 0) {
+		r.recordCall(completed)
+	}
 	err := r.run(ctx)
 	r.close()
 	if err == nil && r.required&^r.received != 0 {
