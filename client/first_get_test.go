@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,11 +17,15 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
-// measureFirstGet returns the time that a new client takes to read "key".
-func (f *fixture) measureFirstGet(expected []byte) time.Duration {
+// measureFirstGet reads "key" with a new client.
+func (f *fixture) measureFirstGet(expected []byte) (latency time.Duration, storageConnectionCount int) {
+	var storageDialCount atomic.Int64
 	config := f.NewClientConfig("new-client")
 	dial := config.Dial
 	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		if strings.HasPrefix(address, "storage") {
+			storageDialCount.Add(1)
+		}
 		time.Sleep(roundTrip) // The simulated network has no TCP handshake.
 		return dial(ctx, address)
 	}
@@ -30,17 +36,20 @@ func (f *fixture) measureFirstGet(expected []byte) time.Duration {
 	reader, err := store.Get(f.ctx, bucket, "key", client.GetOptions{})
 	require.NoError(f.t, err)
 	requireRemainder(f.t, reader, expected)
-	return time.Since(startTime)
+	return time.Since(startTime), int(storageDialCount.Load())
 }
 
 func TestRoundTripsOfFirstGet(t *testing.T) {
-	for metadataCount, maxRoundTripCount := range map[int]int{3: 7, 7: 8} {
-		t.Run(fmt.Sprintf("%d metadata servers", metadataCount), func(t *testing.T) {
+	for _, shape := range []struct{ metadataCount, storageCount, maxRoundTripCount, storageConnectionCount int }{
+		{3, 8, 6, 8}, {7, 8, 7, 8}, {3, 17, 7, 2},
+	} {
+		t.Run(fmt.Sprintf("%d metadata and %d storage servers", shape.metadataCount, shape.storageCount), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				cluster := simcluster.Start(t, func(options *simcluster.Options) {
 					options.TLS = true
-					options.MetadataCount = metadataCount
+					options.MetadataCount = shape.metadataCount
+					options.StorageCount = shape.storageCount
 					options.Settings.ShardCount = 3
 				})
 				f := &fixture{Cluster: cluster, t: t, ctx: t.Context(), store: cluster.NewClient("client")}
@@ -50,7 +59,9 @@ func TestRoundTripsOfFirstGet(t *testing.T) {
 				time.Sleep(10 * time.Second) // Each shard moves to the preferred leader, which the map names.
 				f.setRoundTrip(roundTrip)
 				for range 10 {
-					require.LessOrEqual(t, int(f.measureFirstGet(data)/roundTrip), maxRoundTripCount)
+					latency, storageConnectionCount := f.measureFirstGet(data)
+					require.LessOrEqual(t, int(latency/roundTrip), shape.maxRoundTripCount)
+					require.Equal(t, shape.storageConnectionCount, storageConnectionCount)
 				}
 			})
 		})

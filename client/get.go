@@ -75,6 +75,7 @@ type Reader struct {
 // the data before the first read. ctx governs the Reader until it is closed.
 func (c *Client) Get(ctx context.Context, bucket, key string, options GetOptions) (reader *Reader, err error) {
 	err = c.useKey(ctx, "get", bucket, key, func(t target) error {
+		c.transfer.PreconnectServers()
 		fetch := &provisionalFetch{client: c, ctx: ctx}
 		reader, err = c.openReader(ctx, t, options, fetch)
 		if err != nil || reader.isInline {

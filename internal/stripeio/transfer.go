@@ -3,6 +3,7 @@
 package stripeio
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	bulkBytes = 256 << 10
 	// Reports of bad fragments are hints, so those above this rate are dropped.
 	reportsPerSecond = 20
+	// maxPreconnectedServers bounds the handshakes that a client which reads one small object makes in vain.
+	maxPreconnectedServers = 16
 )
 
 // Transfer holds what one process has observed about the storage servers. It is
@@ -29,11 +32,12 @@ type Transfer struct {
 	// Timeout bounds a call whose context has no deadline. Set it before the first call.
 	Timeout time.Duration
 
-	router        *routing.Router
-	pickers       atomic.Pointer[pickers]
-	reads, writes tracker
-	copyCounts    copyCounts
-	reportLimiter *rate.Limiter
+	router         *routing.Router
+	pickers        atomic.Pointer[pickers]
+	reads, writes  tracker
+	copyCounts     copyCounts
+	reportLimiter  *rate.Limiter
+	preconnectOnce sync.Once
 }
 
 // pickers belong to one epoch of the map.
@@ -52,6 +56,25 @@ func New(router *routing.Router) *Transfer {
 		writes:        newTracker(minWriteHedgeDelay),
 		reportLimiter: rate.NewLimiter(reportsPerSecond, reportsPerSecond),
 	}
+}
+
+// PreconnectServers dials the storage servers of a small cluster, so that their handshakes overlap the first lookup.
+// It does not block, and only its first call has an effect.
+func (t *Transfer) PreconnectServers() {
+	t.preconnectOnce.Do(func() {
+		var addresses []string
+		for _, node := range t.router.View().Nodes() {
+			if (node.Role == protocol.Role_ROLE_STORAGE) && (node.State != protocol.State_STATE_REMOVED) && !node.IsDown {
+				addresses = append(addresses, node.Address)
+			}
+		}
+		if len(addresses) > maxPreconnectedServers {
+			return
+		}
+		for _, address := range addresses {
+			t.router.Pool().Connect(address)
+		}
+	})
 }
 
 func (t *Transfer) getPickers() *pickers {
