@@ -36,3 +36,9 @@ second. One exploring run of 6 s each, before the change below; [performance](..
 Short rounds put fewer calls into each write to a server. `peak` on four saturated cores fell from 6,051; 5,910; 5,690 to
 5,179; 5,339; 5,282 ops/s. With one flow there is nobody to protect, so its rounds are now 32 times as long: 6,391; 6,568;
 6,705 against 6,845; 6,526; 6,613 without a scheduler. With two flows the cost of about a tenth remains, at saturation only.
+
+## A wait after the last byte
+
+The first version gave the small operations of `mixed-size` a p99 of 360 ms on a saturated gateway, and a p50 of 10. The wrong
+guess was the storage servers, because no delete was slow. A download whose last fragment crossed a block boundary queued once
+more after it had sent everything, and its connection's next request waited for that. Deletes only ever follow puts.

@@ -28,8 +28,8 @@ func (c *call) sendBody(source io.WriterTo, selected selection) error {
 
 // admitNextBlock precedes the source's read of a block, so that the scheduler also paces the reads of fragments.
 func (b *responseBody) admitNextBlock() {
-	byteCount := min(b.length-b.admittedBytes, writeBlockBytes)
-	if isLargeTransfer(b.length) && (b.writtenBytes >= b.admittedBytes) && (byteCount > 0) {
+	if isLargeTransfer(b.length) && (b.admittedBytes <= b.writtenBytes) && (b.writtenBytes < b.length) {
+		byteCount := min(b.length-b.admittedBytes, writeBlockBytes)
 		b.call.admitBlock(int(byteCount))
 		b.admittedBytes += byteCount
 	}

@@ -103,3 +103,18 @@ func TestSmallRequestsOfOneKeyDelayNoOtherFlow(t *testing.T) {
 		assert.Zero(f, waitForRoundCount(), "rounds of the only flow")
 	})
 }
+
+func TestFinishedDownloadDoesNotDelayItsConnection(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		// The last fragment crosses the end of the first block of 512 KiB.
+		f.put("/runs/unaligned", make([]byte, 520<<10))
+		gateway := f.startSaturatedGateway()
+		waitForRoundCount := gateway.startRequests(f, 12, "GET /runs/large", 0)
+		connection := gateway.dial()
+		connection.sendHeader("GET /runs/unaligned").receive().requireOK()
+		startTime := time.Now()
+		connection.sendHeader("GET /runs/small").receive().requireOK()
+		assert.Less(f, time.Since(startTime), roundDuration)
+		waitForRoundCount()
+	})
+}
