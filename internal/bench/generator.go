@@ -41,8 +41,8 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 			opened.close()
 		}
 	}()
-	for range g.CountOwnClients() {
-		opened, err := g.newStore()
+	for clientIndex := range g.CountOwnClients() {
+		opened, err := g.newStore(clientIndex)
 		if err != nil {
 			return nil, err
 		}

@@ -15,8 +15,8 @@ import (
 
 const (
 	httpResponseTimeout = 2 * time.Minute
-	// httpIdleTimeout is shorter than servers' own, because nothing notices that an idle connection was closed.
-	httpIdleTimeout = 3 * time.Second
+	// httpIdleTimeout is shorter than MinIO's 30 s, because nothing notices that an idle connection was closed.
+	httpIdleTimeout = 20 * time.Second
 	// httpWriteBufferBytes holds the header and the body of a 64 KiB put, so that it takes one write.
 	httpWriteBufferBytes = 68 << 10
 )

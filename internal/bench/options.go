@@ -192,8 +192,8 @@ func (o *Options) getShare(total int) int {
 	return (total + o.GeneratorCount - 1 - o.GeneratorIndex) / o.GeneratorCount
 }
 
-// newStore returns a client with connections of its own.
-func (o *Options) newStore() (store, error) {
+// newStore returns a client with connections of its own. Like an SDK, an S3 client has one endpoint.
+func (o *Options) newStore(clientIndex int) (store, error) {
 	if len(o.S3.Endpoints) == 0 {
 		native, err := client.New(o.Config)
 		return nativeStore{client: native, bucket: o.Bucket}, err
@@ -206,16 +206,13 @@ func (o *Options) newStore() (store, error) {
 	if tlsConfig != nil {
 		defaultScheme, tlsConfig.ServerName = "https://", ""
 	}
-	var endpoints []*url.URL
-	for _, text := range o.S3.Endpoints {
-		if !strings.Contains(text, "://") {
-			text = defaultScheme + text
-		}
-		endpoint, err := url.Parse(text)
-		if err != nil {
-			return nil, fmt.Errorf("s3-endpoints: %w", err)
-		}
-		endpoints = append(endpoints, endpoint)
+	text := o.S3.Endpoints[(clientIndex*o.GeneratorCount+o.GeneratorIndex)%len(o.S3.Endpoints)]
+	if !strings.Contains(text, "://") {
+		text = defaultScheme + text
 	}
-	return newS3Store(o.S3, endpoints, tlsConfig, o.Bucket), nil
+	endpoint, err := url.Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("s3-endpoints: %w", err)
+	}
+	return newS3Store(o.S3, endpoint, tlsConfig, o.Bucket), nil
 }

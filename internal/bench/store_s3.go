@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
@@ -30,16 +29,13 @@ var errAbandoned = errors.New("abandoned upload")
 // s3Store is a minimal S3 client, so that the generator's own cost hides little of the server's. It never retries.
 type s3Store struct {
 	signer *sigv4.Signer
-	pools  []*httpPool
+	pool   *httpPool
 	bucket string
 }
 
-func newS3Store(options S3Options, endpoints []*url.URL, tlsConfig *tls.Config, bucket string) s3Store {
-	store := s3Store{signer: sigv4.NewSigner(options.AccessKey, options.SecretKey, options.Region), bucket: bucket}
-	for _, endpoint := range endpoints {
-		store.pools = append(store.pools, newHTTPPool(endpoint, tlsConfig))
-	}
-	return store
+func newS3Store(options S3Options, endpoint *url.URL, tlsConfig *tls.Config, bucket string) s3Store {
+	signer := sigv4.NewSigner(options.AccessKey, options.SecretKey, options.Region)
+	return s3Store{signer: signer, pool: newHTTPPool(endpoint, tlsConfig), bucket: bucket}
 }
 
 type s3Request struct {
@@ -53,8 +49,7 @@ type s3Request struct {
 
 // send returns the response's ETag and length.
 func (s s3Store) send(ctx context.Context, call s3Request) (current revision, size int64, err error) {
-	pool := s.pools[rand.IntN(len(s.pools))]
-	target := *pool.endpoint
+	target := *s.pool.endpoint
 	target.Path, target.RawQuery = "/"+s.bucket, call.query
 	if call.key != "" {
 		target.Path += "/" + call.key
@@ -67,7 +62,7 @@ func (s s3Store) send(ctx context.Context, call s3Request) (current revision, si
 		request.Body = io.NopCloser(call.body)
 	}
 	s.signer.Sign(request, sigv4.UnsignedPayload, time.Now())
-	sendErr := pool.sendRequest(ctx, request, func(response *http.Response) {
+	sendErr := s.pool.sendRequest(ctx, request, func(response *http.Response) {
 		if response.StatusCode >= http.StatusMultipleChoices {
 			detail, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)) // The status decides.
 			cause := classifyResponse(response.StatusCode, string(detail))
@@ -180,8 +175,4 @@ func (s s3Store) remove(ctx context.Context, key string) error {
 	return err
 }
 
-func (s s3Store) close() {
-	for _, pool := range s.pools {
-		pool.closeIdle()
-	}
-}
+func (s s3Store) close() { s.pool.closeIdle() }
