@@ -18,6 +18,8 @@ type Options struct {
 	BasePort          int             `toml:"base_port"`
 	TLS               bool            `toml:"tls"`
 	Settings          config.Settings `toml:"settings"`
+	// ConfigureServer, if set, may change each server, for example its disks.
+	ConfigureServer func(*config.Server) `toml:"-"`
 }
 
 // NewOptions returns the defaults.
@@ -68,6 +70,9 @@ func (o Options) buildInventory(directory string) (inventory.Inventory, error) {
 			server := config.Server{Name: name, Role: role, Address: o.getAddress(index), DataDirectory: filepath.Join(directory, "data", name)}
 			if httpIndex := maxPortCount - 1 - index; httpIndex >= nodeCount {
 				server.HTTPAddress = o.getAddress(httpIndex)
+			}
+			if o.ConfigureServer != nil {
+				o.ConfigureServer(&server)
 			}
 			result.Servers = append(result.Servers, server)
 		}
