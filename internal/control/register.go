@@ -171,6 +171,9 @@ func (d *draft) updateDisks(node *protocol.Node, listedDisks []*protocol.Disk) {
 		disk.Path, disk.IsOffline = listed.Path, listed.IsOffline
 		disk.CapacityBytes, disk.FreeBytes, disk.StoredBytes = listed.CapacityBytes, listed.FreeBytes, listed.StoredBytes
 		disk.OpenCount++
+		if d.Settings.Revision >= protocol.Revision1 {
+			disk.Class = listed.Class
+		}
 		if disk.State == stateLost && !disk.IsOffline {
 			disk.State = stateActive
 			disk.IsReplaced = false

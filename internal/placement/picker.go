@@ -24,12 +24,16 @@ type Picker struct {
 	candidates []candidate
 	// cumulativeWeights[i] is the sum of the weights of candidates[:i+1].
 	cumulativeWeights []float64
+	// classPickers is nil unless the picker is tiered. Each of those has this one as its spillPicker.
+	classPickers map[protocol.DiskClass]func() *Picker
+	spillPicker  *Picker
 }
 
 type candidate struct {
 	diskID uint32
 	node   *protocol.Node
-	// rackShare is the rack's fraction of the total weight.
+	weight float64
+	// rackShare is the rack's fraction of the weight of all classes.
 	rackShare float64
 }
 
@@ -41,31 +45,52 @@ func NewPicker(view *clustermap.View) *Picker { return newPicker(view, false) }
 func NewFallbackPicker(view *clustermap.View) *Picker { return newPicker(view, true) }
 
 func newPicker(view *clustermap.View, includeDown bool) *Picker {
-	picker := &Picker{view: view}
-	var totalFreeBytes, totalWeight float64
+	var candidates []candidate
 	for _, disk := range view.Disks() {
 		node := view.Node(disk.NodeId)
 		isActive := node != nil && node.State == protocol.State_STATE_ACTIVE && disk.State == protocol.State_STATE_ACTIVE
 		if isActive && (includeDown || !node.IsDown && !disk.IsOffline) {
-			picker.candidates = append(picker.candidates, candidate{diskID: disk.Id, node: node})
-			totalFreeBytes += float64(disk.FreeBytes)
+			candidates = append(candidates, candidate{diskID: disk.Id, node: node})
 		}
 	}
-	meanFreeBytes := max(totalFreeBytes, 1) / float64(len(picker.candidates))
-	rackWeights := map[string]float64{}
+	picker := &Picker{view: view}
+	picker.addCandidates(candidates, 1)
+	rackShares := map[string]float64{}
 	for _, candidate := range picker.candidates {
-		weight := 1.0
-		if disk := view.Disk(candidate.diskID); disk.CapacityBytes > 0 {
-			weight = min(max(float64(disk.FreeBytes)/meanFreeBytes, minWeight), maxWeight)
-		}
-		totalWeight += weight
-		rackWeights[candidate.node.Rack] += weight
-		picker.cumulativeWeights = append(picker.cumulativeWeights, totalWeight)
+		rackShares[candidate.node.Rack] += candidate.weight
 	}
 	for index, candidate := range picker.candidates {
-		picker.candidates[index].rackShare = rackWeights[candidate.node.Rack] / totalWeight
+		picker.candidates[index].rackShare = rackShares[candidate.node.Rack]
 	}
+	picker.addClassPickers()
 	return picker
+}
+
+// addCandidates divides totalWeight among candidates by their free space. It modifies candidates.
+func (p *Picker) addCandidates(candidates []candidate, totalWeight float64) {
+	var totalFreeBytes, unscaledWeight, cumulativeWeight float64
+	for _, candidate := range candidates {
+		totalFreeBytes += float64(p.view.Disk(candidate.diskID).FreeBytes)
+	}
+	meanFreeBytes := max(totalFreeBytes, 1) / float64(len(candidates))
+	for index := range candidates {
+		weight := 1.0
+		disk := p.view.Disk(candidates[index].diskID)
+		if disk.CapacityBytes > 0 {
+			weight = min(max(float64(disk.FreeBytes)/meanFreeBytes, minWeight), maxWeight)
+		}
+		candidates[index].weight = weight
+		unscaledWeight += weight
+	}
+	if len(p.candidates) > 0 {
+		cumulativeWeight = p.cumulativeWeights[len(p.candidates)-1]
+	}
+	for _, candidate := range candidates {
+		candidate.weight *= totalWeight / unscaledWeight
+		cumulativeWeight += candidate.weight
+		p.candidates = append(p.candidates, candidate)
+		p.cumulativeWeights = append(p.cumulativeWeights, cumulativeWeight)
+	}
 }
 
 // Pick returns count disks that obey the placement rule together with
@@ -101,6 +126,20 @@ func (p *Picker) PickSubstitute(diskID uint32, otherDiskIDs []uint32, isExcluded
 	return chosen.diskID
 }
 
+// KeepsSpread reports whether one fragment of a stripe on diskIDs can move to targetID without sharing its machine
+// or its rack with more fragments than now. Both of its disks must be in the map.
+func (p *Picker) KeepsSpread(diskIDs []uint32, fragmentIndex int, targetID uint32) bool {
+	source := p.view.NodeByDisk(diskIDs[fragmentIndex])
+	target := p.view.NodeByDisk(targetID)
+	if source == target {
+		return true
+	}
+	otherNodes := p.appendNodes(nil, slices.Concat(diskIDs[:fragmentIndex], diskIDs[fragmentIndex+1:]))
+	sourceRackCount, _ := countNeighbors(otherNodes, source)
+	targetRackCount, isMachineUsed := countNeighbors(otherNodes, target)
+	return !isMachineUsed && targetRackCount <= sourceRackCount
+}
+
 // appendNodes appends the server of each disk that is in the map.
 func (p *Picker) appendNodes(nodes []*protocol.Node, diskIDs []uint32) []*protocol.Node {
 	for _, diskID := range diskIDs {
@@ -111,9 +150,28 @@ func (p *Picker) appendNodes(nodes []*protocol.Node, diskIDs []uint32) []*protoc
 	return nodes
 }
 
-func (p *Picker) pickCandidate(usedNodes []*protocol.Node, fragmentCount int, isExcluded func(diskID uint32) bool) *candidate {
+// pickCandidate spills over to another class if that alone is valid, or spreads the stripe better over the racks.
+func (p *Picker) pickCandidate(
+	usedNodes []*protocol.Node, fragmentCount int, isExcluded func(diskID uint32) bool,
+) *candidate {
+	chosen, penalty := p.drawCandidate(usedNodes, fragmentCount, isExcluded)
+	if penalty == 0 || p.spillPicker == nil {
+		return chosen
+	}
+	spilled, spillPenalty := p.spillPicker.drawCandidate(usedNodes, fragmentCount, isExcluded)
+	if spillPenalty < penalty {
+		return spilled
+	}
+	return chosen
+}
+
+// drawCandidate returns a valid candidate, or nil with the highest penalty. The penalty is 0 if its rack is below
+// its share of the fragments, and otherwise the number of fragments that the rack has.
+func (p *Picker) drawCandidate(
+	usedNodes []*protocol.Node, fragmentCount int, isExcluded func(diskID uint32) bool,
+) (chosen *candidate, penalty int) {
 	if len(p.candidates) == 0 {
-		return nil
+		return nil, math.MaxInt
 	}
 	totalWeight := p.cumulativeWeights[len(p.candidates)-1]
 	rackLimit := int(p.view.Settings().MaxFragmentsPerRack)
@@ -132,13 +190,13 @@ func (p *Picker) pickCandidate(usedNodes []*protocol.Node, fragmentCount int, is
 		}
 		// The tolerance keeps a rounding error from raising an integral share.
 		if float64(rackCount) < candidate.rackShare*float64(fragmentCount)-1e-9 {
-			return candidate
+			return candidate, 0
 		}
 		if rackCount < fallbackRackCount {
 			fallback, fallbackRackCount = candidate, rackCount
 		}
 	}
-	return fallback
+	return fallback, fallbackRackCount
 }
 
 // countNeighbors returns how many of usedNodes share node's rack, and whether one shares its machine.

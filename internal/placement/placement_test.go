@@ -54,6 +54,7 @@ func TestPickSucceedsExactlyWhenAPlacementExists(t *testing.T) {
 		for _, disk := range clusterMap.Disks {
 			fault := rapid.IntRange(0, 9).Draw(t, "fault")
 			disk.FreeBytes, disk.IsOffline, disk.State = rapid.Uint64Range(0, 1000).Draw(t, "free"), fault == 6, protocol.State(max(fault-6, 0))
+			disk.Class = protocol.DiskClass(rapid.Int32Range(0, 2).Draw(t, "class"))
 			node := clusterMap.Nodes[disk.NodeId-1]
 			isUsable[disk.Id] = fault < 6 && !node.IsDown && !isExcluded(disk.Id)
 			if isUsable[disk.Id] && !slices.Contains(machinesByRack[node.Rack], node.Machine) {
@@ -69,7 +70,7 @@ func TestPickSucceedsExactlyWhenAPlacementExists(t *testing.T) {
 		}
 
 		view := clustermap.New(clusterMap)
-		picker := NewPicker(view)
+		picker := NewPicker(view).PreferClass(protocol.DiskClass(rapid.Int32Range(0, 2).Draw(t, "preferredClass")))
 		keptCount := rapid.IntRange(0, maxCount).Draw(t, "keptCount")
 		kept, err := picker.Pick(keptCount, nil, isExcluded)
 		require.NoError(t, err)

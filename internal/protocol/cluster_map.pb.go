@@ -701,7 +701,7 @@ type Disk struct {
 	MountPoint string `protobuf:"bytes,13,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
 	// Its node's latest registration lists path with nothing mounted at mount_point, so no store there is accepted.
 	IsUnmounted bool `protobuf:"varint,14,opt,name=is_unmounted,json=isUnmounted,proto3" json:"is_unmounted,omitempty"`
-	// From the latest heartbeat that reported the disk online.
+	// From the latest heartbeat that reported the disk online or, at Revision1, its registration.
 	Class         DiskClass `protobuf:"varint,60,opt,name=class,proto3,enum=cpstore.DiskClass" json:"class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

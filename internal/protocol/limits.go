@@ -27,6 +27,8 @@ const (
 	MaxPrefetchBytes = 256 << 10
 	// MaxBatchFragments bounds the fragment IDs in one request.
 	MaxBatchFragments = 8192
+	// MaxCopyBytes bounds the sum of FragmentCopy.ComputeCostBytes in one request.
+	MaxCopyBytes = 8 << 20
 )
 
 var bucketNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)

@@ -35,6 +35,7 @@ const (
 	Method_REBUILD_FRAGMENTS Method = 5
 	Method_COUNT_ORPHANS     Method = 6
 	Method_LIST_FRAGMENTS    Method = 7
+	Method_COPY_FRAGMENTS    Method = 160
 	// Shard leaders.
 	Method_PROPOSE          Method = 20 // Returns CommandResult.
 	Method_LOOKUP           Method = 21
@@ -76,46 +77,47 @@ const (
 // Enum value maps for Method.
 var (
 	Method_name = map[int32]string{
-		0:  "METHOD_UNSPECIFIED",
-		1:  "WRITE_FRAGMENT",
-		2:  "READ_FRAGMENT",
-		3:  "DELETE_FRAGMENTS",
-		4:  "CHECK_FRAGMENTS",
-		5:  "REBUILD_FRAGMENTS",
-		6:  "COUNT_ORPHANS",
-		7:  "LIST_FRAGMENTS",
-		20: "PROPOSE",
-		21: "LOOKUP",
-		22: "LIST_OBJECTS",
-		23: "LIST_UPLOADS",
-		24: "LIST_PARTS",
-		25: "GET_OUTCOME",
-		26: "GET_VERDICTS",
-		27: "REPORT_FRAGMENTS",
-		28: "CHECK_SHARD",
-		29: "FORWARD_LOOKUPS",
-		34: "COMPARE_DIGESTS",
-		40: "WATCH_MAP",
-		41: "RAFT_MESSAGES",
-		42: "RAFT_SNAPSHOT",
-		43: "GET_GENESIS",
-		47: "COPY_READ_SESSIONS",
-		48: "GET_REQUEST_RATE",
-		50: "GET_WITNESS",
-		51: "GET_HEARTBEAT",
-		60: "GET_MAP",
-		61: "REGISTER_NODE",
-		62: "HEARTBEAT",
-		63: "CREATE_BUCKET",
-		64: "DELETE_BUCKET",
-		65: "CREATE_KEY",
-		66: "REVOKE_KEY",
-		67: "DRAIN_NODE",
-		68: "DRAIN_DISK",
-		69: "UPDATE_SETTINGS",
-		70: "GET_STATUS",
-		75: "CONFIRM_RECOVERY",
-		79: "FORGET_MOUNT",
+		0:   "METHOD_UNSPECIFIED",
+		1:   "WRITE_FRAGMENT",
+		2:   "READ_FRAGMENT",
+		3:   "DELETE_FRAGMENTS",
+		4:   "CHECK_FRAGMENTS",
+		5:   "REBUILD_FRAGMENTS",
+		6:   "COUNT_ORPHANS",
+		7:   "LIST_FRAGMENTS",
+		160: "COPY_FRAGMENTS",
+		20:  "PROPOSE",
+		21:  "LOOKUP",
+		22:  "LIST_OBJECTS",
+		23:  "LIST_UPLOADS",
+		24:  "LIST_PARTS",
+		25:  "GET_OUTCOME",
+		26:  "GET_VERDICTS",
+		27:  "REPORT_FRAGMENTS",
+		28:  "CHECK_SHARD",
+		29:  "FORWARD_LOOKUPS",
+		34:  "COMPARE_DIGESTS",
+		40:  "WATCH_MAP",
+		41:  "RAFT_MESSAGES",
+		42:  "RAFT_SNAPSHOT",
+		43:  "GET_GENESIS",
+		47:  "COPY_READ_SESSIONS",
+		48:  "GET_REQUEST_RATE",
+		50:  "GET_WITNESS",
+		51:  "GET_HEARTBEAT",
+		60:  "GET_MAP",
+		61:  "REGISTER_NODE",
+		62:  "HEARTBEAT",
+		63:  "CREATE_BUCKET",
+		64:  "DELETE_BUCKET",
+		65:  "CREATE_KEY",
+		66:  "REVOKE_KEY",
+		67:  "DRAIN_NODE",
+		68:  "DRAIN_DISK",
+		69:  "UPDATE_SETTINGS",
+		70:  "GET_STATUS",
+		75:  "CONFIRM_RECOVERY",
+		79:  "FORGET_MOUNT",
 	}
 	Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED": 0,
@@ -126,6 +128,7 @@ var (
 		"REBUILD_FRAGMENTS":  5,
 		"COUNT_ORPHANS":      6,
 		"LIST_FRAGMENTS":     7,
+		"COPY_FRAGMENTS":     160,
 		"PROPOSE":            20,
 		"LOOKUP":             21,
 		"LIST_OBJECTS":       22,
@@ -637,7 +640,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x05proof\x18\x04 \x01(\fR\x05proof\x12$\n" +
 	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12'\n" +
 	"\x06method\x18\x06 \x01(\x0e2\x0f.cpstore.MethodR\x06method\x12\x17\n" +
-	"\acall_id\x18\a \x01(\x04R\x06callId*\xeb\x05\n" +
+	"\acall_id\x18\a \x01(\x04R\x06callId*\x80\x06\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -646,7 +649,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\x0fCHECK_FRAGMENTS\x10\x04\x12\x15\n" +
 	"\x11REBUILD_FRAGMENTS\x10\x05\x12\x11\n" +
 	"\rCOUNT_ORPHANS\x10\x06\x12\x12\n" +
-	"\x0eLIST_FRAGMENTS\x10\a\x12\v\n" +
+	"\x0eLIST_FRAGMENTS\x10\a\x12\x13\n" +
+	"\x0eCOPY_FRAGMENTS\x10\xa0\x01\x12\v\n" +
 	"\aPROPOSE\x10\x14\x12\n" +
 	"\n" +
 	"\x06LOOKUP\x10\x15\x12\x10\n" +

@@ -30,6 +30,8 @@ type WriteFragmentRequest struct {
 	FragmentId    []byte                 `protobuf:"bytes,2,opt,name=fragment_id,json=fragmentId,proto3" json:"fragment_id,omitempty"`
 	ChecksumSeed  uint64                 `protobuf:"fixed64,3,opt,name=checksum_seed,json=checksumSeed,proto3" json:"checksum_seed,omitempty"`
 	ChecksumTable []byte                 `protobuf:"bytes,4,opt,name=checksum_table,json=checksumTable,proto3" json:"checksum_table,omitempty"`
+	// The write counts toward a hard disk's share of background time.
+	IsBackground  bool `protobuf:"varint,60,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,13 @@ func (x *WriteFragmentRequest) GetChecksumTable() []byte {
 	return nil
 }
 
+func (x *WriteFragmentRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
 // ReadFragmentRequest reads whole blocks, which the reply carries as its payload.
 type ReadFragmentRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -103,9 +112,13 @@ type ReadFragmentRequest struct {
 	// If it is 1, the reply may be a redirect. 0 counts as one read and forbids a redirect.
 	CopyCount uint32 `protobuf:"varint,5,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
 	// disk_id belongs to another server. The receiver answers from its cache, which it fills from that server.
-	UseCache      bool `protobuf:"varint,6,opt,name=use_cache,json=useCache,proto3" json:"use_cache,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UseCache bool `protobuf:"varint,6,opt,name=use_cache,json=useCache,proto3" json:"use_cache,omitempty"`
+	// The read counts toward a hard disk's share of background time.
+	IsBackground bool `protobuf:"varint,60,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	// The client can read another fragment at the same cost, so the reply may be is_busy.
+	HasAlternative bool `protobuf:"varint,61,opt,name=has_alternative,json=hasAlternative,proto3" json:"has_alternative,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadFragmentRequest) Reset() {
@@ -180,6 +193,20 @@ func (x *ReadFragmentRequest) GetUseCache() bool {
 	return false
 }
 
+func (x *ReadFragmentRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
+func (x *ReadFragmentRequest) GetHasAlternative() bool {
+	if x != nil {
+		return x.HasAlternative
+	}
+	return false
+}
+
 type ReadFragmentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The table of the whole fragment, so that the reader can verify it against the stripe.
@@ -187,7 +214,9 @@ type ReadFragmentResponse struct {
 	// The number of servers, the disk's included, that the current read rate of these blocks needs. 0 means 1.
 	CopyCount uint32 `protobuf:"varint,2,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
 	// The reply has no table and no payload: the client should repeat the read at a cache.
-	IsRedirect    bool `protobuf:"varint,3,opt,name=is_redirect,json=isRedirect,proto3" json:"is_redirect,omitempty"`
+	IsRedirect bool `protobuf:"varint,3,opt,name=is_redirect,json=isRedirect,proto3" json:"is_redirect,omitempty"`
+	// The reply has no table and no payload, because the read would have to queue at a hard disk.
+	IsBusy        bool `protobuf:"varint,60,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +268,13 @@ func (x *ReadFragmentResponse) GetCopyCount() uint32 {
 func (x *ReadFragmentResponse) GetIsRedirect() bool {
 	if x != nil {
 		return x.IsRedirect
+	}
+	return false
+}
+
+func (x *ReadFragmentResponse) GetIsBusy() bool {
+	if x != nil {
+		return x.IsBusy
 	}
 	return false
 }
@@ -474,6 +510,166 @@ func (x *RebuildFragmentsRequest) GetDiskIds() []uint32 {
 	return nil
 }
 
+// CopyFragmentsRequest makes the receiver stage copies of fragments on one of its disks, in one sequential write.
+// It checks them against their stripes' checksums. Together they have at most MaxCopyBytes.
+type CopyFragmentsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DiskId        uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	Copies        []*FragmentCopy        `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyFragmentsRequest) Reset() {
+	*x = CopyFragmentsRequest{}
+	mi := &file_storage_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyFragmentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyFragmentsRequest) ProtoMessage() {}
+
+func (x *CopyFragmentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyFragmentsRequest.ProtoReflect.Descriptor instead.
+func (*CopyFragmentsRequest) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CopyFragmentsRequest) GetDiskId() uint32 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *CopyFragmentsRequest) GetCopies() []*FragmentCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+type FragmentCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stripe        *Stripe                `protobuf:"bytes,1,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	FragmentIndex uint32                 `protobuf:"varint,2,opt,name=fragment_index,json=fragmentIndex,proto3" json:"fragment_index,omitempty"`
+	// The attempt under which the copy is staged.
+	AttemptId     []byte `protobuf:"bytes,3,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FragmentCopy) Reset() {
+	*x = FragmentCopy{}
+	mi := &file_storage_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FragmentCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FragmentCopy) ProtoMessage() {}
+
+func (x *FragmentCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FragmentCopy.ProtoReflect.Descriptor instead.
+func (*FragmentCopy) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FragmentCopy) GetStripe() *Stripe {
+	if x != nil {
+		return x.Stripe
+	}
+	return nil
+}
+
+func (x *FragmentCopy) GetFragmentIndex() uint32 {
+	if x != nil {
+		return x.FragmentIndex
+	}
+	return 0
+}
+
+func (x *FragmentCopy) GetAttemptId() []byte {
+	if x != nil {
+		return x.AttemptId
+	}
+	return nil
+}
+
+type CopyFragmentsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Per copy: true if it is durable, and false if its stripe could not be read.
+	IsStaged      []bool `protobuf:"varint,1,rep,packed,name=is_staged,json=isStaged,proto3" json:"is_staged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyFragmentsResponse) Reset() {
+	*x = CopyFragmentsResponse{}
+	mi := &file_storage_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyFragmentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyFragmentsResponse) ProtoMessage() {}
+
+func (x *CopyFragmentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyFragmentsResponse.ProtoReflect.Descriptor instead.
+func (*CopyFragmentsResponse) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CopyFragmentsResponse) GetIsStaged() []bool {
+	if x != nil {
+		return x.IsStaged
+	}
+	return nil
+}
+
 // CountOrphansRequest asks for the verdicts on one page of a disk's fragments.
 type CountOrphansRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -485,7 +681,7 @@ type CountOrphansRequest struct {
 
 func (x *CountOrphansRequest) Reset() {
 	*x = CountOrphansRequest{}
-	mi := &file_storage_proto_msgTypes[7]
+	mi := &file_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +693,7 @@ func (x *CountOrphansRequest) String() string {
 func (*CountOrphansRequest) ProtoMessage() {}
 
 func (x *CountOrphansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[7]
+	mi := &file_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +706,7 @@ func (x *CountOrphansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountOrphansRequest.ProtoReflect.Descriptor instead.
 func (*CountOrphansRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{7}
+	return file_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CountOrphansRequest) GetDiskId() uint32 {
@@ -540,7 +736,7 @@ type CountOrphansResponse struct {
 
 func (x *CountOrphansResponse) Reset() {
 	*x = CountOrphansResponse{}
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +748,7 @@ func (x *CountOrphansResponse) String() string {
 func (*CountOrphansResponse) ProtoMessage() {}
 
 func (x *CountOrphansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +761,7 @@ func (x *CountOrphansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountOrphansResponse.ProtoReflect.Descriptor instead.
 func (*CountOrphansResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{8}
+	return file_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CountOrphansResponse) GetFragmentCount() uint64 {
@@ -602,7 +798,7 @@ type ListFragmentsRequest struct {
 
 func (x *ListFragmentsRequest) Reset() {
 	*x = ListFragmentsRequest{}
-	mi := &file_storage_proto_msgTypes[9]
+	mi := &file_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +810,7 @@ func (x *ListFragmentsRequest) String() string {
 func (*ListFragmentsRequest) ProtoMessage() {}
 
 func (x *ListFragmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[9]
+	mi := &file_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +823,7 @@ func (x *ListFragmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFragmentsRequest.ProtoReflect.Descriptor instead.
 func (*ListFragmentsRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{9}
+	return file_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListFragmentsRequest) GetDiskId() uint32 {
@@ -664,7 +860,7 @@ type ListFragmentsResponse struct {
 
 func (x *ListFragmentsResponse) Reset() {
 	*x = ListFragmentsResponse{}
-	mi := &file_storage_proto_msgTypes[10]
+	mi := &file_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +872,7 @@ func (x *ListFragmentsResponse) String() string {
 func (*ListFragmentsResponse) ProtoMessage() {}
 
 func (x *ListFragmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[10]
+	mi := &file_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +885,7 @@ func (x *ListFragmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFragmentsResponse.ProtoReflect.Descriptor instead.
 func (*ListFragmentsResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{10}
+	return file_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListFragmentsResponse) GetFragmentIds() []byte {
@@ -717,13 +913,14 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\acpstore\x1a\fobject.proto\"\x9c\x01\n" +
+	"\rstorage.proto\x12\acpstore\x1a\fobject.proto\"\xc1\x01\n" +
 	"\x14WriteFragmentRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1f\n" +
 	"\vfragment_id\x18\x02 \x01(\fR\n" +
 	"fragmentId\x12#\n" +
 	"\rchecksum_seed\x18\x03 \x01(\x06R\fchecksumSeed\x12%\n" +
-	"\x0echecksum_table\x18\x04 \x01(\fR\rchecksumTable\"\xcd\x01\n" +
+	"\x0echecksum_table\x18\x04 \x01(\fR\rchecksumTable\x12#\n" +
+	"\ris_background\x18< \x01(\bR\fisBackground\"\x9b\x02\n" +
 	"\x13ReadFragmentRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1f\n" +
 	"\vfragment_id\x18\x02 \x01(\fR\n" +
@@ -734,13 +931,16 @@ const file_storage_proto_rawDesc = "" +
 	"blockCount\x12\x1d\n" +
 	"\n" +
 	"copy_count\x18\x05 \x01(\rR\tcopyCount\x12\x1b\n" +
-	"\tuse_cache\x18\x06 \x01(\bR\buseCache\"}\n" +
+	"\tuse_cache\x18\x06 \x01(\bR\buseCache\x12#\n" +
+	"\ris_background\x18< \x01(\bR\fisBackground\x12'\n" +
+	"\x0fhas_alternative\x18= \x01(\bR\x0ehasAlternative\"\x96\x01\n" +
 	"\x14ReadFragmentResponse\x12%\n" +
 	"\x0echecksum_table\x18\x01 \x01(\fR\rchecksumTable\x12\x1d\n" +
 	"\n" +
 	"copy_count\x18\x02 \x01(\rR\tcopyCount\x12\x1f\n" +
 	"\vis_redirect\x18\x03 \x01(\bR\n" +
-	"isRedirect\"T\n" +
+	"isRedirect\x12\x17\n" +
+	"\ais_busy\x18< \x01(\bR\x06isBusy\"T\n" +
 	"\x16DeleteFragmentsRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12!\n" +
 	"\ffragment_ids\x18\x02 \x01(\fR\vfragmentIds\"t\n" +
@@ -756,7 +956,17 @@ const file_storage_proto_rawDesc = "" +
 	"\n" +
 	"attempt_id\x18\x02 \x01(\fR\tattemptId\x12)\n" +
 	"\x10fragment_indexes\x18\x03 \x03(\rR\x0ffragmentIndexes\x12\x19\n" +
-	"\bdisk_ids\x18\x04 \x03(\rR\adiskIds\"F\n" +
+	"\bdisk_ids\x18\x04 \x03(\rR\adiskIds\"^\n" +
+	"\x14CopyFragmentsRequest\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12-\n" +
+	"\x06copies\x18\x02 \x03(\v2\x15.cpstore.FragmentCopyR\x06copies\"}\n" +
+	"\fFragmentCopy\x12'\n" +
+	"\x06stripe\x18\x01 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12%\n" +
+	"\x0efragment_index\x18\x02 \x01(\rR\rfragmentIndex\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18\x03 \x01(\fR\tattemptId\"4\n" +
+	"\x15CopyFragmentsResponse\x12\x1b\n" +
+	"\tis_staged\x18\x01 \x03(\bR\bisStaged\"F\n" +
 	"\x13CountOrphansRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x89\x01\n" +
@@ -785,7 +995,7 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_storage_proto_goTypes = []any{
 	(*WriteFragmentRequest)(nil),    // 0: cpstore.WriteFragmentRequest
 	(*ReadFragmentRequest)(nil),     // 1: cpstore.ReadFragmentRequest
@@ -794,19 +1004,24 @@ var file_storage_proto_goTypes = []any{
 	(*CheckFragmentsRequest)(nil),   // 4: cpstore.CheckFragmentsRequest
 	(*CheckFragmentsResponse)(nil),  // 5: cpstore.CheckFragmentsResponse
 	(*RebuildFragmentsRequest)(nil), // 6: cpstore.RebuildFragmentsRequest
-	(*CountOrphansRequest)(nil),     // 7: cpstore.CountOrphansRequest
-	(*CountOrphansResponse)(nil),    // 8: cpstore.CountOrphansResponse
-	(*ListFragmentsRequest)(nil),    // 9: cpstore.ListFragmentsRequest
-	(*ListFragmentsResponse)(nil),   // 10: cpstore.ListFragmentsResponse
-	(*Stripe)(nil),                  // 11: cpstore.Stripe
+	(*CopyFragmentsRequest)(nil),    // 7: cpstore.CopyFragmentsRequest
+	(*FragmentCopy)(nil),            // 8: cpstore.FragmentCopy
+	(*CopyFragmentsResponse)(nil),   // 9: cpstore.CopyFragmentsResponse
+	(*CountOrphansRequest)(nil),     // 10: cpstore.CountOrphansRequest
+	(*CountOrphansResponse)(nil),    // 11: cpstore.CountOrphansResponse
+	(*ListFragmentsRequest)(nil),    // 12: cpstore.ListFragmentsRequest
+	(*ListFragmentsResponse)(nil),   // 13: cpstore.ListFragmentsResponse
+	(*Stripe)(nil),                  // 14: cpstore.Stripe
 }
 var file_storage_proto_depIdxs = []int32{
-	11, // 0: cpstore.RebuildFragmentsRequest.stripe:type_name -> cpstore.Stripe
-	1,  // [1:1] is the sub-list for method output_type
-	1,  // [1:1] is the sub-list for method input_type
-	1,  // [1:1] is the sub-list for extension type_name
-	1,  // [1:1] is the sub-list for extension extendee
-	0,  // [0:1] is the sub-list for field type_name
+	14, // 0: cpstore.RebuildFragmentsRequest.stripe:type_name -> cpstore.Stripe
+	8,  // 1: cpstore.CopyFragmentsRequest.copies:type_name -> cpstore.FragmentCopy
+	14, // 2: cpstore.FragmentCopy.stripe:type_name -> cpstore.Stripe
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -821,7 +1036,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,9 @@ func (s *Stripe) FragmentSize() int {
 	return (int(s.Size) + int(s.DataFragmentCount) - 1) / int(s.DataFragmentCount)
 }
 
+// ComputeCostBytes returns the size of the fragment of a valid stripe, but at least the page that it occupies.
+func (c *FragmentCopy) ComputeCostBytes() int { return max(c.Stripe.FragmentSize(), 4<<10) }
+
 // FragmentID returns the ID under which a fragment of a valid stripe is stored now.
 func (s *Stripe) FragmentID(fragmentIndex int) FragmentID {
 	for _, replacement := range s.Replacements {

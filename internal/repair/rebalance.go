@@ -41,26 +41,42 @@ func (s *Service) runRebalancer() {
 
 // needsRebalance reports whether a rebalance should start or, if isRebalancing, continue.
 func (t *topology) needsRebalance(isRebalancing bool) bool {
-	deviations, meanUtilization := t.computeDeviations()
-	for _, deviation := range deviations {
-		isSignificant := (math.Abs(deviation)*meanUtilization > minImbalanceRatio) || (deviation < addedDiskDeviation)
-		if (math.Abs(deviation) > rebalanceThreshold) && (isRebalancing || isSignificant) {
-			return true
-		}
-	}
-	return false
+	return len(t.listUnbalancedTiers(isRebalancing)) > 0
 }
 
-// computeDeviations returns each healthy disk's utilization relative to the mean, minus 1.
-func (t *topology) computeDeviations() (deviations map[uint32]float64, meanUtilization float64) {
-	var disks []*protocol.Disk
-	var storedBytes, capacityBytes float64
+// listUnbalancedTiers returns the deviations of each tier that needs a rebalance. A tier is the healthy disks of one
+// class or, unless the cluster has both flash and hard disks, all healthy disks.
+func (t *topology) listUnbalancedTiers(isRebalancing bool) (tiers []map[uint32]float64) {
+	disksByClass := map[protocol.DiskClass][]*protocol.Disk{}
 	for _, disk := range t.view.Disks() {
-		if t.health[disk.Id] == (diskHealth{}) && disk.CapacityBytes > 0 {
-			disks = append(disks, disk)
-			storedBytes += float64(disk.StoredBytes)
-			capacityBytes += float64(disk.CapacityBytes)
+		class := protocol.DiskClass_DISK_CLASS_UNKNOWN
+		if t.picker.IsTiered() {
+			class = disk.Class
 		}
+		if t.health[disk.Id] == (diskHealth{}) && disk.CapacityBytes > 0 {
+			disksByClass[class] = append(disksByClass[class], disk)
+		}
+	}
+	for _, disks := range disksByClass {
+		deviations, meanUtilization := computeDeviations(disks)
+		for _, deviation := range deviations {
+			isLarge := math.Abs(deviation)*meanUtilization > minImbalanceRatio
+			isSignificant := isLarge || (deviation < addedDiskDeviation)
+			if (math.Abs(deviation) > rebalanceThreshold) && (isRebalancing || isSignificant) {
+				tiers = append(tiers, deviations)
+				break
+			}
+		}
+	}
+	return tiers
+}
+
+// computeDeviations returns each disk's utilization relative to the mean of disks, minus 1.
+func computeDeviations(disks []*protocol.Disk) (deviations map[uint32]float64, meanUtilization float64) {
+	var storedBytes, capacityBytes float64
+	for _, disk := range disks {
+		storedBytes += float64(disk.StoredBytes)
+		capacityBytes += float64(disk.CapacityBytes)
 	}
 	if storedBytes == 0 {
 		return nil, 0
@@ -121,8 +137,18 @@ func (l *leader) rebalanceUntilDegraded(limiter *rate.Limiter) error {
 }
 
 func (l *leader) rebalanceShard(ctx context.Context, limiter *rate.Limiter) error {
+	for _, deviations := range l.topology.Load().listUnbalancedTiers(true) {
+		err := l.rebalanceTier(ctx, limiter, deviations)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rebalanceTier moves fragments between the disks of deviations only.
+func (l *leader) rebalanceTier(ctx context.Context, limiter *rate.Limiter, deviations map[uint32]float64) error {
 	topology := l.topology.Load()
-	deviations, _ := topology.computeDeviations()
 	excessBytes, err := l.computeExcessBytes(topology, deviations)
 	if err != nil {
 		return err

@@ -89,15 +89,23 @@ func (h stripeHealth) computePriority() int {
 	return h.countSpareFragments(h.unavailable)
 }
 
-// pickTarget returns a disk for one fragment that obeys the placement rule together with the other diskIDs.
+// pickTarget is pickTargetInClass for the class of the fragment's present disk.
+func (l *leader) pickTarget(diskIDs []uint32, fragmentIndex int, isExcluded func(diskID uint32) bool) (uint32, bool) {
+	class := l.topology.Load().view.Disk(diskIDs[fragmentIndex]).GetClass()
+	return l.pickTargetInClass(class, diskIDs, fragmentIndex, isExcluded)
+}
+
+// pickTargetInClass returns a disk for one fragment that obeys the placement rule together with the other diskIDs.
 // It prefers a server with few rebuilds in flight: the valid targets are skewed toward
 // the lost disk's machine and rack, and their queue would hold every slot.
-func (l *leader) pickTarget(diskIDs []uint32, fragmentIndex int, isExcluded func(diskID uint32) bool) (diskID uint32, isFound bool) {
+func (l *leader) pickTargetInClass(
+	preferredClass protocol.DiskClass, diskIDs []uint32, fragmentIndex int, isExcluded func(diskID uint32) bool,
+) (diskID uint32, isFound bool) {
 	topology, pool := l.topology.Load(), l.options.Router.Pool()
 	otherDiskIDs := slices.Concat(diskIDs[:fragmentIndex], diskIDs[fragmentIndex+1:])
 	bestCount := math.MaxInt
 	for range targetChoiceCount {
-		targets, err := topology.picker.Pick(1, otherDiskIDs, func(candidateID uint32) bool {
+		targets, err := topology.picker.PreferClass(preferredClass).Pick(1, otherDiskIDs, func(candidateID uint32) bool {
 			return (isExcluded != nil && isExcluded(candidateID)) || !pool.IsResponsive(topology.getAddress(candidateID))
 		})
 		if err != nil {
@@ -248,12 +256,7 @@ func (l *leader) moveFragments(plan *protocol.ReplaceFragments, source *protocol
 	if present, err := l.findStripe(stripe); present == nil || !shard.HasSameLocations(present, stripe) {
 		return err
 	}
-	originalID := protocol.AttemptID(stripe.AttemptId)
-	// A wall clock that is behind must not issue an attempt below the horizon.
-	stats := l.machine.GetStats()
-	issuedAt := time.UnixMilli(max(l.options.WallClock().UnixMilli(), stats.ClockUnixMs, stats.HorizonUnixMs))
-	attemptID := protocol.NewAttemptID(originalID.BucketID(), originalID.KeyHash(), issuedAt)
-	plan.AttemptId = attemptID[:]
+	plan.AttemptId = l.newReplacementAttemptID(stripe)
 	ctx, cancel := context.WithTimeout(l.ctx, rebuildTimeout)
 	defer cancel()
 	_, err := l.options.Router.Pool().Call(ctx, l.topology.Load().getAddress(plan.DiskIds[0]), rpc.Request{
@@ -270,8 +273,7 @@ func (l *leader) moveFragments(plan *protocol.ReplaceFragments, source *protocol
 		return err
 	}
 	fragmentCount := len(plan.DiskIds)
-	l.movedFragments.WithLabelValues(purpose).Add(float64(fragmentCount))
-	l.movedBytes.WithLabelValues(purpose).Add(float64(fragmentCount * stripe.FragmentSize()))
+	l.countMove(plan, purpose)
 	if purpose == purposeRepair {
 		l.updateReport(func(report *protocol.RepairReport) {
 			report.RepairedFragmentCount += uint64(fragmentCount)
@@ -279,6 +281,20 @@ func (l *leader) moveFragments(plan *protocol.ReplaceFragments, source *protocol
 		})
 	}
 	return nil
+}
+
+func (l *leader) newReplacementAttemptID(stripe *protocol.Stripe) []byte {
+	originalID := protocol.AttemptID(stripe.AttemptId)
+	// A wall clock that is behind must not issue an attempt below the horizon.
+	stats := l.machine.GetStats()
+	issuedAt := time.UnixMilli(max(l.options.WallClock().UnixMilli(), stats.ClockUnixMs, stats.HorizonUnixMs))
+	attemptID := protocol.NewAttemptID(originalID.BucketID(), originalID.KeyHash(), issuedAt)
+	return attemptID[:]
+}
+
+func (s *Service) countMove(plan *protocol.ReplaceFragments, purpose string) {
+	s.movedFragments.WithLabelValues(purpose).Add(float64(len(plan.DiskIds)))
+	s.movedBytes.WithLabelValues(purpose).Add(float64(len(plan.DiskIds) * plan.Expected.FragmentSize()))
 }
 
 // checkTargets checks the disks of a plan, which were picked under an earlier map. The other fragments may violate

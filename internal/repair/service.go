@@ -88,6 +88,7 @@ func Start(options Options) *Service {
 	for _, run := range []func(){s.runSupervisor, s.runReports, s.runContinuousAudit, s.runRebalancer} {
 		s.workers.Go(run)
 	}
+	s.workers.Go(s.runDemoter)
 	return s
 }
 

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
-	"github.com/curlew-genomics/cpstore/internal/checksum"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -85,12 +84,12 @@ func (r *rebuilder) rebuild(ctx context.Context, request *protocol.RebuildFragme
 	var writes errgroup.Group
 	for i, fragment := range fragments {
 		writes.Go(func() error {
-			id := protocol.NewFragmentID(protocol.AttemptID(request.AttemptId), indexes[i])
-			seed := checksum.ComputeSeed(protocol.AttemptID(request.Stripe.AttemptId), indexes[i])
+			staged := newReplacement(request.Stripe, request.AttemptId, indexes[i], fragment.Bytes)
 			_, err := r.router.Pool().Call(ctx, addresses[i], rpc.Request{
 				Method: protocol.Method_WRITE_FRAGMENT,
 				Message: &protocol.WriteFragmentRequest{
-					DiskId: request.DiskIds[i], FragmentId: id[:], ChecksumSeed: seed, ChecksumTable: checksum.AppendTable(nil, seed, fragment.Bytes),
+					DiskId: request.DiskIds[i], FragmentId: staged.ID[:], IsBackground: true,
+					ChecksumSeed: staged.ChecksumSeed, ChecksumTable: staged.ChecksumTable,
 				},
 				Payload: [][]byte{fragment.Bytes},
 				IsBulk:  true,

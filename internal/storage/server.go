@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/agent"
 	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
@@ -52,6 +53,7 @@ type Server struct {
 	options   Options
 	disks     []*disk
 	rebuilder *rebuilder
+	copies    *admission.Queue
 	readRates readRates
 	cache     *fragmentCache
 	cancel    context.CancelFunc
@@ -68,7 +70,7 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 	if options.WallClock == nil {
 		options.WallClock = time.Now
 	}
-	s := &Server{options: options, rebuilder: newRebuilder(options.Router)}
+	s := &Server{options: options, rebuilder: newRebuilder(options.Router), copies: newCopyQueue()}
 	if err := s.openDisks(); err != nil {
 		return nil, err
 	}
@@ -79,6 +81,7 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 	}
 	s.cache = newFragmentCache(options.Router, options.Registerer)
 	s.registerHandlers()
+	rpc.Handle(options.Server, protocol.Method_COPY_FRAGMENTS, rpc.AccessNode, s.copyFragments)
 	s.running.Go(func() { s.register(ctx) })
 	return s, nil
 }
@@ -156,7 +159,7 @@ func (s *Server) register(ctx context.Context) {
 		for i, d := range s.disks {
 			stats := d.getStats()
 			records[i] = &protocol.Disk{
-				Path: d.path, MountPoint: d.mountPoint, StoreId: d.storeID.Load(),
+				Path: d.path, MountPoint: d.mountPoint, StoreId: d.storeID.Load(), Class: d.getClass(),
 				CapacityBytes: stats.CapacityBytes, FreeBytes: stats.FreeBytes, StoredBytes: stats.StoredBytes,
 			}
 		}

@@ -85,6 +85,7 @@ func TestInvalidRequests(t *testing.T) {
 			{Method: protocol.Method_WRITE_FRAGMENT},
 			{Method: protocol.Method_READ_FRAGMENT},
 			{Method: protocol.Method_REBUILD_FRAGMENTS},
+			{Method: protocol.Method_COPY_FRAGMENTS},
 			newTestFragment(1, 0, 0).newWrite(),
 			{Method: protocol.Method_DELETE_FRAGMENTS, Message: &protocol.DeleteFragmentsRequest{DiskId: 1, FragmentIds: []byte{1}}},
 			{Method: protocol.Method_CHECK_FRAGMENTS, Message: &protocol.CheckFragmentsRequest{DiskId: 1, FragmentIds: tooManyIDs}},

@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/checksum"
 	"github.com/curlew-genomics/cpstore/internal/erasure"
+	"github.com/curlew-genomics/cpstore/internal/placement"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -31,6 +32,8 @@ type staging struct {
 	parityCount  int
 	missingCount int
 	hedgeCount   int
+	// class is preferred for the remaining writes.
+	class protocol.DiskClass
 
 	// failedDiskIDs are not tried again before the next backoff.
 	failedDiskIDs []uint32
@@ -52,6 +55,7 @@ func (t *Transfer) Stage(ctx context.Context, attemptID protocol.AttemptID, data
 	defer scratch.Release()
 
 	s := &staging{transfer: t, fragments: fragments, parityCount: parityCount, missingCount: len(fragments)}
+	s.class = placement.ChooseClass(len(fragments[0]))
 	s.stripe = &protocol.Stripe{
 		AttemptId:         attemptID[:],
 		Size:              uint32(len(data)),
@@ -125,6 +129,9 @@ func (s *staging) recordCall(completed *call) {
 	default:
 		s.tracker.recordFailure(completed)
 		s.failedDiskIDs = append(s.failedDiskIDs, completed.diskID)
+		if protocol.GetCode(completed.err) == protocol.Code_DISK_FULL {
+			s.avoidClassOf(completed.diskID)
+		}
 		if isRefusal(completed.err) {
 			s.refusalCount++
 		}
@@ -134,12 +141,22 @@ func (s *staging) recordCall(completed *call) {
 	}
 }
 
+// avoidClassOf follows a DISK_FULL. The map's free space is then stale, perhaps for the whole class of the disk.
+func (s *staging) avoidClassOf(fullDiskID uint32) {
+	switch s.transfer.router.View().Disk(fullDiskID).GetClass() {
+	case placement.Flash:
+		s.class = placement.HardDisk
+	case placement.HardDisk:
+		s.class = placement.Flash
+	}
+}
+
 // startUnassigned starts a write for each fragment that is neither durable nor
 // in flight, or schedules a retry. It fails once retries have lasted too long.
 func (s *staging) startUnassigned() error {
 	pickers := s.transfer.getPickers()
 	if len(s.calls) == 0 {
-		diskIDs, _ := pickers.primary.Pick(len(s.fragments), nil, func(diskID uint32) bool {
+		diskIDs, _ := pickers.primary.PreferClass(s.class).Pick(len(s.fragments), nil, func(diskID uint32) bool {
 			return s.transfer.getHealth(pickers.view, s.tracker, diskID) >= suspect
 		})
 		s.replaceSlowDisks(pickers, diskIDs, nil)
@@ -188,7 +205,7 @@ func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth heal
 		if allowedHealth == down {
 			picker = pickers.fallback
 		}
-		diskIDs, err := picker.Pick(1, keptDiskIDs, func(diskID uint32) bool {
+		diskIDs, err := picker.PreferClass(s.class).Pick(1, keptDiskIDs, func(diskID uint32) bool {
 			return !s.isUsable(pickers, diskID, allowedHealth)
 		})
 		if err == nil {
@@ -220,7 +237,7 @@ func (s *staging) replaceSlowDisks(pickers *pickers, diskIDs, keptDiskIDs []uint
 		}
 		s.tracker.considerServer(pickers.view.NodeByDisk(diskID).Id)
 		otherDiskIDs := slices.Concat(keptDiskIDs, diskIDs[:index], diskIDs[index+1:])
-		diskIDs[index] = pickers.primary.PickSubstitute(diskID, otherDiskIDs, isExcluded)
+		diskIDs[index] = pickers.primary.PreferClass(s.class).PickSubstitute(diskID, otherDiskIDs, isExcluded)
 	}
 }
 

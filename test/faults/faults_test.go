@@ -68,6 +68,18 @@ func TestSimulatedCluster(t *testing.T) {
 	}
 }
 
+func TestTieredCluster(t *testing.T) {
+	if testing.Short() {
+		t.Skip("TestSimulatedCluster runs the one seed of a short run")
+	}
+	t.Parallel()
+	var options Options
+	for !options.getTopology().hasFlash {
+		options.Seed++
+	}
+	synctest.Test(t, func(t *testing.T) { runSimulation(t, options.Seed) })
+}
+
 func runSimulation(t *testing.T, seed uint64) {
 	options := newOptions(t, seed)
 	options.Duration, options.WorkerCount, options.ThinkTime = *faultDuration, 8, 4*time.Second

@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/test/faults/diskfault"
 )
 
 const (
@@ -25,7 +26,9 @@ type topology struct {
 	rackCount int
 	// mountedDiskCount is 0 for storage servers whose only disk is in their data directory.
 	mountedDiskCount int
-	isTLS            bool
+	// hasFlash makes the first mounted disk flash that is always due for demotion, and the others hard disks.
+	hasFlash bool
+	isTLS    bool
 }
 
 var topologies = []topology{
@@ -56,6 +59,8 @@ var topologies = []topology{
 func (o Options) getTopology() topology {
 	shape := topologies[o.Seed%uint64(len(topologies))]
 	shape.shardCount = cmp.Or(o.ShardCount, shape.shardCount)
+	isOddRepetition := (o.Seed/uint64(len(topologies)))%2 == 1
+	shape.hasFlash = isOddRepetition && shape.mountedDiskCount > 1
 	return shape
 }
 
@@ -81,8 +86,8 @@ func shortenTimers(settings *config.Settings, lease time.Duration, includesReten
 
 func (t topology) String() string {
 	return fmt.Sprintf("%d metadata servers, %d shards, %d replicas, %d storage servers with %d disks, %d racks, "+
-		"%d+%d, TLS %t", t.metadataCount, t.shardCount, t.replicaCount, t.storageCount, max(t.mountedDiskCount, 1),
-		t.rackCount, t.dataFragments, t.parityFragments, t.isTLS)
+		"%d+%d, TLS %t, flash %t", t.metadataCount, t.shardCount, t.replicaCount, t.storageCount,
+		max(t.mountedDiskCount, 1), t.rackCount, t.dataFragments, t.parityFragments, t.isTLS, t.hasFlash)
 }
 
 // serverList is the operator's inventory. It gives each new server its name, address, rack and directories.
@@ -122,6 +127,13 @@ func (l *serverList) addServer(role string) config.Server {
 	if role == config.RoleStorage {
 		for diskIndex := range l.shape.mountedDiskCount {
 			server.Disks = append(server.Disks, filepath.Join(rootDirectory, fmt.Sprintf("disk-%d", diskIndex+1)))
+		}
+		if l.shape.hasFlash {
+			server.Disks[0] += diskfault.MostlyUsedSuffix
+			server.DiskClasses = map[string]string{server.Disks[0]: "flash"}
+			for _, path := range server.Disks[1:] {
+				server.DiskClasses[path] = "hdd"
+			}
 		}
 	}
 	l.servers = append(l.servers, server)

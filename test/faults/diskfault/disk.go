@@ -14,6 +14,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
 )
 
+// MostlyUsedSuffix ends the path of a directory whose file system always reports 1 GiB, of which a fifth is free.
+const MostlyUsedSuffix = "-mostly-used"
+
 // Rules describe the faults of a disk.
 type Rules struct {
 	// SyncDelay precedes each sync, and each read of a fragment.
@@ -59,6 +62,11 @@ type faultyFS struct {
 
 func (f *faultyFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := f.FS.GetDiskUsage(path)
+	if strings.HasSuffix(path, MostlyUsedSuffix) {
+		usage.TotalBytes = 1 << 30
+		usage.AvailBytes = usage.TotalBytes / 5
+		usage.UsedBytes = usage.TotalBytes - usage.AvailBytes
+	}
 	if f.disk.rules.Load().IsFull {
 		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
 	}
