@@ -43,6 +43,8 @@ type CheckResult struct {
 	UnreadableObjectCount uint64 `json:"unreadable_object_count"`
 	// UnreadableObjects holds BUCKET/KEY of up to 100 of them.
 	UnreadableObjects []string `json:"unreadable_objects"`
+	// IndexMismatchCount counts the entries in which the shards' indexes by disk differ from their stripes.
+	IndexMismatchCount uint64 `json:"index_mismatch_count"`
 	// The fragment counts are incomplete for UnreachableDisks.
 	FragmentCount       uint64            `json:"fragment_count"`
 	OrphanFragmentCount uint64            `json:"orphan_fragment_count"`
@@ -117,6 +119,7 @@ func (c *checker) checkShard(ctx context.Context, shardID uint32) error {
 		c.record(isLast, func(result *CheckResult) {
 			result.ObjectCount += page.ObjectCount
 			result.DegradedStripeCount += page.DegradedStripeCount
+			result.IndexMismatchCount += page.IndexMismatchCount
 			result.UnreadableObjectCount += page.UnreadableObjectCount
 			listedCount := min(len(page.UnreadableObjects), maxListedObjects-len(result.UnreadableObjects))
 			result.UnreadableObjects = append(result.UnreadableObjects, page.UnreadableObjects[:listedCount]...)

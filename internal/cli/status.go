@@ -158,6 +158,9 @@ func (a *application) newFsckCommand() *cobra.Command {
 			for _, disk := range result.UnreachableDisks {
 				fmt.Fprintf(&details, "unreachable: disk %d of %s (%s)\n", disk.ID, quoteText(disk.Node), disk.State)
 			}
+			if result.IndexMismatchCount > 0 {
+				fmt.Fprintf(&details, "inconsistent: %d entries of the index by disk\n", result.IndexMismatchCount)
+			}
 			err = a.printResult(result, "%s%d objects, %d degraded stripes, %d unreadable objects, %d orphan fragments",
 				&details, result.ObjectCount, result.DegradedStripeCount, result.UnreadableObjectCount, result.OrphanFragmentCount)
 			if err == nil && result.UnreadableObjectCount > 0 {

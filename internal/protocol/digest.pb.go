@@ -78,10 +78,9 @@ func (ShardComparison_Result) EnumDescriptor() ([]byte, []int) {
 type CompareDigestsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DiskId        uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	DiskStoreId   uint64                 `protobuf:"fixed64,2,opt,name=disk_store_id,json=diskStoreId,proto3" json:"disk_store_id,omitempty"`
-	FirstUnixMs   int64                  `protobuf:"varint,3,opt,name=first_unix_ms,json=firstUnixMs,proto3" json:"first_unix_ms,omitempty"`
-	EndUnixMs     int64                  `protobuf:"varint,4,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
-	Shards        []*ShardDigest         `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
+	FirstUnixMs   int64                  `protobuf:"varint,2,opt,name=first_unix_ms,json=firstUnixMs,proto3" json:"first_unix_ms,omitempty"`
+	EndUnixMs     int64                  `protobuf:"varint,3,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
+	Shards        []*ShardDigest         `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,13 +118,6 @@ func (*CompareDigestsRequest) Descriptor() ([]byte, []int) {
 func (x *CompareDigestsRequest) GetDiskId() uint32 {
 	if x != nil {
 		return x.DiskId
-	}
-	return 0
-}
-
-func (x *CompareDigestsRequest) GetDiskStoreId() uint64 {
-	if x != nil {
-		return x.DiskStoreId
 	}
 	return 0
 }
@@ -348,13 +340,12 @@ var File_digest_proto protoreflect.FileDescriptor
 
 const file_digest_proto_rawDesc = "" +
 	"\n" +
-	"\fdigest.proto\x12\acpstore\x1a\x0emetadata.proto\"\xc6\x01\n" +
+	"\fdigest.proto\x12\acpstore\x1a\x0emetadata.proto\"\xa2\x01\n" +
 	"\x15CompareDigestsRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\"\n" +
-	"\rdisk_store_id\x18\x02 \x01(\x06R\vdiskStoreId\x12\"\n" +
-	"\rfirst_unix_ms\x18\x03 \x01(\x03R\vfirstUnixMs\x12\x1e\n" +
-	"\vend_unix_ms\x18\x04 \x01(\x03R\tendUnixMs\x12,\n" +
-	"\x06shards\x18\x05 \x03(\v2\x14.cpstore.ShardDigestR\x06shards\"\x92\x01\n" +
+	"\rfirst_unix_ms\x18\x02 \x01(\x03R\vfirstUnixMs\x12\x1e\n" +
+	"\vend_unix_ms\x18\x03 \x01(\x03R\tendUnixMs\x12,\n" +
+	"\x06shards\x18\x04 \x03(\v2\x14.cpstore.ShardDigestR\x06shards\"\x92\x01\n" +
 	"\vShardDigest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12%\n" +
 	"\x0efragment_count\x18\x02 \x01(\x04R\rfragmentCount\x12\x10\n" +

@@ -26,7 +26,6 @@ func (m *CompareDigestsRequest) CloneVT() *CompareDigestsRequest {
 	}
 	r := new(CompareDigestsRequest)
 	r.DiskId = m.DiskId
-	r.DiskStoreId = m.DiskStoreId
 	r.FirstUnixMs = m.FirstUnixMs
 	r.EndUnixMs = m.EndUnixMs
 	if rhs := m.Shards; rhs != nil {
@@ -136,9 +135,6 @@ func (this *CompareDigestsRequest) EqualVT(that *CompareDigestsRequest) bool {
 		return false
 	}
 	if this.DiskId != that.DiskId {
-		return false
-	}
-	if this.DiskStoreId != that.DiskStoreId {
 		return false
 	}
 	if this.FirstUnixMs != that.FirstUnixMs {
@@ -337,24 +333,18 @@ func (m *CompareDigestsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
-			dAtA[i] = 0x2a
+			dAtA[i] = 0x22
 		}
 	}
 	if m.EndUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndUnixMs))
 		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x18
 	}
 	if m.FirstUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUnixMs))
 		i--
-		dAtA[i] = 0x18
-	}
-	if m.DiskStoreId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiskStoreId))
-		i--
-		dAtA[i] = 0x11
+		dAtA[i] = 0x10
 	}
 	if m.DiskId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskId))
@@ -572,9 +562,6 @@ func (m *CompareDigestsRequest) SizeVT() (n int) {
 	if m.DiskId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskId))
 	}
-	if m.DiskStoreId != 0 {
-		n += 9
-	}
 	if m.FirstUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstUnixMs))
 	}
@@ -714,16 +701,6 @@ func (m *CompareDigestsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiskStoreId", wireType)
-			}
-			m.DiskStoreId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.DiskStoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstUnixMs", wireType)
 			}
@@ -742,7 +719,7 @@ func (m *CompareDigestsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
+		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EndUnixMs", wireType)
 			}
@@ -761,7 +738,7 @@ func (m *CompareDigestsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
+		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)
 			}

@@ -15,6 +15,17 @@ func (s *Settings) RepairDelay() time.Duration {
 	return time.Duration(s.RepairDelayMs) * time.Millisecond
 }
 
+// ComputeIndexAge returns the age at which attempts are indexed by disk. A version that was
+// superseded within a read lease of its commit has been reclaimed by then.
+func (s *Settings) ComputeIndexAge() time.Duration { return 2*s.ReadLease() + s.StageTimeout() }
+
+// ComputeDigestAge returns the age from which digests cover a fragment. It leaves time for the indexing.
+func (s *Settings) ComputeDigestAge() time.Duration { return s.ComputeIndexAge() + s.StageTimeout() }
+
+// ComputeRecentAge returns the age up to which the fragments of a reopened disk are checked one by one.
+// It overlaps the ages that digests cover.
+func (s *Settings) ComputeRecentAge() time.Duration { return s.ComputeDigestAge() + s.StageTimeout() }
+
 // Validate checks each setting's range.
 func (s *Settings) Validate() error {
 	const minTimerMs = 1000

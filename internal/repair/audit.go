@@ -2,8 +2,11 @@ package repair
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/curlew-genomics/cpstore/internal/async"
@@ -19,48 +22,108 @@ const (
 	maxDirectRepairs = 8
 )
 
-// runPromptAudits audits the disks that may have been rolled back, as soon as they are reachable.
+// reopening is a disk that has been opened again, and so may have been rolled back. Its recent fragments are audited
+// at once, and again when the stripes that were staged on it before are committed or aborted. Its digests cover the rest.
+type reopening struct {
+	openCount uint64
+	// firstUnixMs is the issue time from which the audits check the fragments.
+	firstUnixMs int64
+	// dueAt is the time of the next audit, and finalAt that of the last.
+	dueAt, finalAt time.Time
+}
+
+// runPromptAudits audits the disks that have been reopened since the shard last recorded their audit.
 func (l *leader) runPromptAudits() {
+	reopenings := map[uint32]*reopening{}
 	// The delay keeps an audit away from the backlog after an election, and merges disks that open together.
 	for async.Sleep(l.ctx, l.topology.Load().getRetryInterval()) == nil {
-		disks := l.takeReachableDisks(l.unauditedDisks)
-		if len(disks) == 0 {
+		reopenings = l.findReopenings(reopenings)
+		err := l.auditReopenings(reopenings)
+		if err != nil {
+			l.logFailure(l.ctx, "audit", err)
+		}
+		if len(reopenings) == 0 {
 			_ = async.WaitForSignal(l.ctx, l.auditSignal, l.topology.Load().view.Settings().RepairDelay())
+		}
+	}
+}
+
+// findReopenings returns the unrecorded reopenings by disk ID, with the progress of those in previous.
+func (l *leader) findReopenings(previous map[uint32]*reopening) map[uint32]*reopening {
+	topology := l.topology.Load()
+	settings := topology.view.Settings()
+	audits := l.machine.GetStats().DiskAudits
+	reopenings := map[uint32]*reopening{}
+	for _, disk := range topology.view.Disks() {
+		isRemoved := topology.health[disk.Id].state == protocol.State_STATE_REMOVED
+		// No stripe predates the first opening. A recovery of the map can lower the count.
+		if isRemoved || (disk.OpenCount <= 1) || (disk.OpenCount == audits[disk.Id].OpenCount) {
 			continue
 		}
-		unansweredDisks, err := l.auditDisks(disks, l.promptAuditLimiter)
-		if err != nil {
-			unansweredDisks = disks
+		found := previous[disk.Id]
+		if found == nil {
+			found = &reopening{firstUnixMs: l.computeIssueTime(settings.ComputeRecentAge())}
 		}
-		l.addDisks(l.unauditedDisks, unansweredDisks)
+		if !topology.sendsDigests(disk.Id) {
+			found.firstUnixMs = 0
+		}
+		if found.openCount != disk.OpenCount {
+			found.openCount = disk.OpenCount
+			found.dueAt = time.Now()
+			found.finalAt = time.Now().Add(settings.StageTimeout() * 3 / 2)
+		}
+		reopenings[disk.Id] = found
 	}
+	return reopenings
 }
 
-// repeatAudit audits reopened disks again, once the stripes that were staged on them before are committed or aborted.
-func (l *leader) repeatAudit(diskIDs []uint32) {
-	if async.Sleep(l.ctx, l.topology.Load().view.Settings().StageTimeout()*3/2) != nil {
-		return
-	}
+// auditReopenings audits the reachable disks that are due, and records those that need no further audit.
+func (l *leader) auditReopenings(reopenings map[uint32]*reopening) error {
+	startTime := time.Now()
 	disks := diskSet{}
-	for _, diskID := range diskIDs {
-		disks[diskID] = true
+	firstUnixMs := int64(protocol.MaxIssueUnixMs)
+	for diskID, reopened := range reopenings {
+		if !startTime.Before(reopened.dueAt) && !l.topology.Load().health[diskID].isUnreachable {
+			disks[diskID] = true
+			firstUnixMs = min(firstUnixMs, reopened.firstUnixMs)
+		}
 	}
-	l.addDisks(l.unauditedDisks, disks)
-	async.Notify(l.auditSignal)
+	if len(disks) == 0 {
+		return nil
+	}
+	err := l.auditDisks(disks, firstUnixMs, l.promptAuditLimiter)
+	if err != nil {
+		return err
+	}
+	record := &protocol.RecordAudits{}
+	for diskID := range disks {
+		reopened := reopenings[diskID]
+		reopened.dueAt = reopened.finalAt
+		if !startTime.Before(reopened.finalAt) {
+			audited := &protocol.AuditedDisk{DiskId: diskID, OpenCount: reopened.openCount}
+			record.AuditedDisks = append(record.AuditedDisks, audited)
+		}
+	}
+	return l.recordAudits(l.ctx, record)
 }
 
-// runContinuousAudit audits one shard after another, pausing for repair_delay between cycles.
+// sendsDigests is false while the disk's server or a metadata server runs v0.1.0.
+func (t *topology) sendsDigests(diskID uint32) bool {
+	return min(t.view.Settings().Revision, t.view.NodeByDisk(diskID).GetRevision()) >= protocol.Revision1
+}
+
+// runContinuousAudit checks every fragment of the disks that send no digests.
 func (s *Service) runContinuousAudit() {
 	limiter := rate.NewLimiter(continuousAuditFragmentsPerSecond, maxPageFragments)
 	s.runCycles("audit", func(l *leader) error {
+		topology := s.topology.Load()
 		disks := diskSet{}
-		for diskID, health := range s.topology.Load().health {
-			if !health.isUnreachable {
+		for diskID, health := range topology.health {
+			if !health.isUnreachable && !topology.sendsDigests(diskID) {
 				disks[diskID] = true
 			}
 		}
-		_, err := l.auditDisks(disks, limiter)
-		return err
+		return l.auditDisks(disks, 0, limiter)
 	})
 }
 
@@ -76,20 +139,22 @@ func (s *Service) runCycles(activity string, visit func(*leader) error) {
 	}
 }
 
-// auditDisks checks that disks have the shard's fragments, and returns those that did not answer.
-func (l *leader) auditDisks(disks diskSet, limiter *rate.Limiter) (diskSet, error) {
-	unansweredDisks := diskSet{}
-	_, err := l.scanStripes(l.ctx, func(records []shard.StripeRecord) error {
-		// A stripe costs one token even if none of its fragments is checked.
+// auditDisks checks that disks have the shard's fragments that were issued from firstUnixMs on.
+// It removes the disks that do not answer from disks.
+func (l *leader) auditDisks(disks diskSet, firstUnixMs int64, limiter *rate.Limiter) error {
+	diskIDs := slices.Collect(maps.Keys(disks))
+	readPage := func(db *pebble.DB, cursor []byte, limit int) ([]shard.StripeRecord, []byte, error) {
+		return l.machine.ScanStagedStripes(db, diskIDs, cursor, limit)
+	}
+	firstID := protocol.ComputeFirstFragmentID(firstUnixMs).AttemptID()
+	_, err := l.scanPages(l.ctx, firstID[:], readPage, func(records []shard.StripeRecord) error {
 		tokenCount := 0
 		for _, record := range records {
-			checkedCount := 0
 			for _, diskID := range record.Stripe.DiskIds {
 				if disks[diskID] {
-					checkedCount++
+					tokenCount++
 				}
 			}
-			tokenCount += max(checkedCount, 1)
 		}
 		if err := limiter.WaitN(l.ctx, tokenCount); err != nil {
 			return err
@@ -98,6 +163,7 @@ func (l *leader) auditDisks(disks diskSet, limiter *rate.Limiter) (diskSet, erro
 		if err != nil {
 			return err
 		}
+		unansweredDisks := diskSet{}
 		for _, inspected := range inspections {
 			inspected.addDisksTo(unansweredDisks, inspected.unanswered)
 		}
@@ -107,10 +173,7 @@ func (l *leader) auditDisks(disks diskSet, limiter *rate.Limiter) (diskSet, erro
 		l.handleDamage(l.ctx, inspections)
 		return nil
 	})
-	if err != nil {
-		l.addDisks(disks, unansweredDisks)
-	}
-	return unansweredDisks, err
+	return err
 }
 
 // handleDamage repairs a few damaged stripes at once. If there are many, or one

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/shard"
 )
 
-// A count scans the shard's stripes, reports how many are degraded, and schedules a round for those that need one.
+// A count scans the index of the unhealthy disks, reports how many stripes are degraded, and schedules a round.
 // It runs beside the rounds, which can take days, so the report follows a failure within one scan.
 
 // idleTimePerScan bounds the share of a processor that one shard's repeated counts use.
@@ -32,6 +31,7 @@ type stripeSummary struct {
 }
 
 func (l *leader) runCounts() {
+	l.loadSuspects()
 	for l.ctx.Err() == nil {
 		ctx, cancel := context.WithCancel(l.ctx)
 		l.mutex.Lock()
@@ -62,7 +62,14 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
+	err = l.recordAudits(ctx, &protocol.RecordAudits{})
+	if err != nil {
+		return 0, err
+	}
 	summary, err := l.summarizeStripes(ctx, topology)
+	if err == nil {
+		err = l.recordAudits(ctx, &protocol.RecordAudits{ClearedDiskIds: l.listClearedDisks()})
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -113,24 +120,31 @@ func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDi
 		return drainingDiskIDs, nil
 	}
 	command := &protocol.Command{Operation: &protocol.Command_FenceDisks{FenceDisks: fence}}
-	command.Revision = topology.view.Settings().Revision
 	return drainingDiskIDs, l.proposeCommand(ctx, command)
 }
 
 // summarizeStripes also clears the suspicion of each disk that has all its fragments.
 func (l *leader) summarizeStripes(ctx context.Context, topology *topology) (*stripeSummary, error) {
 	summary := &stripeSummary{priorities: map[int]bool{}, referencedDisks: diskSet{}, suspectDisks: diskSet{}}
-	scope := checkScope{disks: l.takeReachableDisks(l.suspectDisks)}
-	if len(scope.disks) == 0 && !topology.hasUnhealthyDisk && topology.relabelEpoch == 0 {
+	scope := checkScope{disks: l.takeReachableSuspects()}
+	selection := stripeSelection{disks: topology.selectAffectedDisks(scope.disks)}
+	if len(selection.disks) == 0 {
 		return summary, nil
 	}
+	selection.filter = func(references []shard.DiskReference) bool {
+		estimate := topology.estimateHealth(references, scope.disks)
+		if estimate.isExact() {
+			summary.addEstimate(estimate, references)
+		}
+		return !estimate.isExact()
+	}
 	var err error
-	summary.readTime, err = l.scanStripes(ctx, func(records []shard.StripeRecord) error {
+	summary.readTime, err = l.scanSelectedStripes(ctx, selection, func(records []shard.StripeRecord) error {
 		inspections, err := l.inspectStripes(ctx, listStripes(records), scope)
 		for index, inspected := range inspections {
 			summary.addStripe(l.topology.Load().evaluateStripe(inspected), records[index])
 		}
-		// A large shard takes minutes to scan.
+		// The check of a suspect disk can take minutes.
 		l.raiseCounts(summary)
 		return err
 	})
@@ -140,7 +154,7 @@ func (l *leader) summarizeStripes(ctx context.Context, topology *topology) (*str
 	if err != nil {
 		summary.suspectDisks = scope.disks
 	}
-	l.addDisks(l.suspectDisks, summary.suspectDisks)
+	l.addSuspects(summary.suspectDisks)
 	return summary, err
 }
 
@@ -162,10 +176,18 @@ func (l *leader) recordDamage(inspections []inspection) {
 		summary.addHealth(l.topology.Load().evaluateStripe(inspected))
 	}
 	l.raiseCounts(summary)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	maps.Copy(l.suspectDisks, summary.suspectDisks)
-	l.invalidateCountLocked()
+	l.markSuspect(summary.suspectDisks)
+}
+
+// addEstimate is addStripe for the stripes of an exact estimate.
+func (s *stripeSummary) addEstimate(estimate healthEstimate, references []shard.DiskReference) {
+	for _, reference := range references {
+		s.referencedDisks[reference.DiskID] = true
+	}
+	s.degradedCount += uint64(estimate.unavailableCount)
+	if estimate.priority != priorityNone {
+		s.priorities[estimate.priority] = true
+	}
 }
 
 func (s *stripeSummary) addStripe(health stripeHealth, record shard.StripeRecord) {

@@ -92,6 +92,7 @@ func (f *fixture) getStorageNode(number int) *simcluster.Node {
 func (f *fixture) checkCluster(verifyData bool) *admin.CheckResult {
 	result, err := admin.CheckCluster(f.t.Context(), f.router, admin.CheckOptions{VerifyData: verifyData})
 	require.NoError(f.t, err)
+	require.Zero(f.t, result.IndexMismatchCount)
 	return result
 }
 

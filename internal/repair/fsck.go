@@ -24,31 +24,17 @@ const (
 )
 
 func (s *Service) handleCheckShard(ctx context.Context, _ *rpc.Call, request *protocol.CheckShardRequest) (rpc.Message, error) {
-	if shardCount := s.topology.Load().view.Settings().ShardCount; request.ShardId >= shardCount {
-		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "shard ID %d is not below shard_count %d", request.ShardId, shardCount)
-	}
-	stoppingError := protocol.Errorf(protocol.Code_UNAVAILABLE, "the repair service is stopping")
-	s.mutex.Lock()
-	if s.ctx.Err() != nil {
-		s.mutex.Unlock()
-		return nil, stoppingError
-	}
-	s.workers.Add(1)
-	s.mutex.Unlock()
-	defer s.workers.Done()
-
-	r, err := s.findLedReplica(request.ShardId)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer context.AfterFunc(s.ctx, cancel)()
-	defer cancel()
-	response, err := r.checkPage(ctx, request)
-	if s.ctx.Err() != nil {
-		return nil, stoppingError
-	}
-	return response, err
+	return s.serveRequest(ctx, func(ctx context.Context) (rpc.Message, error) {
+		err := s.validateShardID(request.ShardId)
+		if err != nil {
+			return nil, err
+		}
+		r, err := s.findLedReplica(request.ShardId)
+		if err != nil {
+			return nil, err
+		}
+		return r.checkPage(ctx, request)
+	})
 }
 
 // checkPage checks one page. A fragment whose disk does not answer counts as missing.
@@ -90,6 +76,11 @@ func isUnreadable(inspected inspection) bool {
 
 func (p *checkedPage) checkStripes(ctx context.Context) error {
 	records, position, err := p.machine.ScanStripes(p.options.Host.DB(), p.position, p.size)
+	if err != nil {
+		return err
+	}
+	p.scannedStripes.Add(float64(p.machine.TakeScannedRowCount()))
+	p.response.IndexMismatchCount, err = p.machine.CountIndexMismatches(p.options.Host.DB(), p.position, position)
 	if err != nil {
 		return err
 	}

@@ -97,19 +97,23 @@ func TestRepairWaitsForValidTargetAndSurvivesLeaderChange(t *testing.T) {
 
 func TestLeastRedundantStripesAreRepairedFirst(t *testing.T) {
 	configure := func(options *simcluster.Options) { options.Settings.ShardCount, options.StorageCount = 1, 10 }
-	runWithCluster(t, configure, func(t *testing.T, f *fixture) {
+	runWithCluster(t, configure, func(_ *testing.T, f *fixture) {
 		f.putObjects("more", 60)
-		f.Network.SetDefaultDelay(5 * time.Millisecond)
-		f.killStorageNodes(1, 2)
-		f.waitUntilRepaired(2 * repairDelay)
-		repairTimes := map[int][]int64{}
-		for key := range f.objects {
-			if replacements := f.lookUpStripe(key).Replacements; len(replacements) > 0 {
-				repairTimes[len(replacements)] = append(repairTimes[len(replacements)], protocol.AttemptID(replacements[0].AttemptId).UnixMilli())
-			}
-		}
-		require.Less(t, slices.Max(repairTimes[2]), slices.Min(repairTimes[1]))
+		f.requireRepairInOrderOfRedundancy()
 	})
+}
+
+func (f *fixture) requireRepairInOrderOfRedundancy() {
+	f.Network.SetDefaultDelay(5 * time.Millisecond)
+	f.killStorageNodes(1, 2)
+	f.waitUntilRepaired(2 * repairDelay)
+	repairTimes := map[int][]int64{}
+	for key := range f.objects {
+		if replacements := f.lookUpStripe(key).Replacements; len(replacements) > 0 {
+			repairTimes[len(replacements)] = append(repairTimes[len(replacements)], protocol.AttemptID(replacements[0].AttemptId).UnixMilli())
+		}
+	}
+	require.Less(f.t, slices.Max(repairTimes[2]), slices.Min(repairTimes[1]))
 }
 
 func TestDrainMovesVersionsUploadsAndGarbage(t *testing.T) {
@@ -202,7 +206,7 @@ func TestFlippedBitIsRepaired(t *testing.T) {
 			require.Equal(f.t, f.objects["object-0"][:64], content)
 			f.requireReadable()
 		},
-		"after a check and the continuous audit": func(f *fixture) {
+		"after a check and the disk's report": func(f *fixture) {
 			require.EqualValues(f.t, 1, f.checkCluster(true).DegradedStripeCount)
 			time.Sleep(repairDelay)
 		},

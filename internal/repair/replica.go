@@ -3,7 +3,11 @@ package repair
 import (
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/shard"
@@ -12,7 +16,9 @@ import (
 const (
 	pageStripeCount  = 1024
 	maxPageFragments = pageStripeCount * protocol.MaxStripeFragments
-	raftTimeout      = 10 * time.Second
+	// Above maxMergedDiskCount disks, merging their indexes costs more than reading every stripe.
+	maxMergedDiskCount = 512
+	raftTimeout        = 10 * time.Second
 )
 
 // replica is a local shard during one term of its leadership.
@@ -49,6 +55,7 @@ func (r replica) confirmLeadership(ctx context.Context) error {
 
 func (r replica) proposeCommand(ctx context.Context, command *protocol.Command) error {
 	command.LeaderUnixMs = r.options.WallClock().UnixMilli()
+	command.Revision = r.topology.Load().view.Settings().Revision
 	data, err := command.MarshalVT()
 	if err != nil {
 		return err
@@ -65,25 +72,55 @@ func (r replica) proposeCommand(ctx context.Context, command *protocol.Command) 
 	return nil
 }
 
+// stripeSelection selects the stripes of some disks.
+type stripeSelection struct {
+	disks diskSet
+	// filter may be nil.
+	filter shard.StripeFilter
+}
+
 // scanStripes passes every stripe to visit, one page at a time, and returns the time spent reading.
-func (r replica) scanStripes(ctx context.Context, visit func([]shard.StripeRecord) error) (readTime time.Duration, _ error) {
-	for cursor, isLast := []byte(nil), false; !isLast; {
-		if err := r.scanSlots.Acquire(ctx, 1); err != nil {
-			return readTime, err
+func (r replica) scanStripes(ctx context.Context, visit func([]shard.StripeRecord) error) (time.Duration, error) {
+	return r.scanPages(ctx, nil, r.machine.ScanStripes, visit)
+}
+
+// scanSelectedStripes is scanStripes for the stripes of selection. It may also visit others.
+func (r replica) scanSelectedStripes(
+	ctx context.Context, selection stripeSelection, visit func([]shard.StripeRecord) error,
+) (time.Duration, error) {
+	diskIDs := slices.Collect(maps.Keys(selection.disks))
+	readPage := func(db *pebble.DB, cursor []byte, limit int) ([]shard.StripeRecord, []byte, error) {
+		if len(diskIDs) > maxMergedDiskCount {
+			return r.machine.ScanStripes(db, cursor, limit)
 		}
-		start := time.Now()
-		records, nextCursor, err := r.machine.ScanStripes(r.options.Host.DB(), cursor, pageStripeCount)
-		readTime += time.Since(start)
-		r.scanSlots.Release(1)
-		if err == nil {
-			err = visit(records)
-		}
+		return r.machine.ScanFilteredStripes(db, diskIDs, selection.filter, cursor, limit)
+	}
+	return r.scanPages(ctx, nil, readPage, visit)
+}
+
+type pageReader func(db *pebble.DB, cursor []byte, limit int) (_ []shard.StripeRecord, nextCursor []byte, _ error)
+
+func (r replica) scanPages(
+	ctx context.Context, cursor []byte, readPage pageReader, visit func([]shard.StripeRecord) error,
+) (readTime time.Duration, _ error) {
+	for {
+		err := r.scanSlots.Acquire(ctx, 1)
 		if err != nil {
 			return readTime, err
 		}
-		cursor, isLast = nextCursor, nextCursor == nil
+		start := time.Now()
+		records, nextCursor, err := readPage(r.options.Host.DB(), cursor, pageStripeCount)
+		readTime += time.Since(start)
+		r.scanSlots.Release(1)
+		r.scannedStripes.Add(float64(r.machine.TakeScannedRowCount()))
+		if err == nil {
+			err = visit(records)
+		}
+		if (err != nil) || (nextCursor == nil) {
+			return readTime, err
+		}
+		cursor = nextCursor
 	}
-	return readTime, nil
 }
 
 // findStripe returns the present form of a stripe, or nil if it was queued for deletion.

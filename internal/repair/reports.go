@@ -42,13 +42,21 @@ func (s *Service) queueReports(keyID string, request *protocol.ReportFragmentsRe
 			status, _ := s.options.Host.GetStatus(shardID)
 			return protocol.NewNotLeaderError(shardID, status.LeaderNodeID)
 		}
-		select {
-		case s.reports <- fragmentReport{leader: l, diskID: request.DiskId, fragmentID: fragmentID}:
-		default:
-			return protocol.Errorf(protocol.Code_OVERLOADED, "%d fragment reports are already queued", maxQueuedReports)
+		err := l.queueReport(request.DiskId, fragmentID)
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (l *leader) queueReport(diskID uint32, fragmentID protocol.FragmentID) error {
+	select {
+	case l.reports <- fragmentReport{leader: l, diskID: diskID, fragmentID: fragmentID}:
+		return nil
+	default:
+		return protocol.Errorf(protocol.Code_OVERLOADED, "%d fragment reports are already queued", maxQueuedReports)
+	}
 }
 
 func (s *Service) runReports() {

@@ -10,7 +10,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/shard"
 )
 
-// round scans the shard once for each priority that a count has found. So the least
+// round scans the affected disks' stripes once for each priority that a count has found. So the least
 // redundant stripes come first without a queue that grows with the shard.
 type round struct {
 	// priorities is in ascending order. The first is that of the scan in progress. Guarded by leader.mutex.
@@ -106,7 +106,13 @@ func (l *leader) activateNextRound(cancel context.CancelFunc) *round {
 // repairStripes repairs the stripes whose priority is at most maxPriority, and returns how many it repaired.
 func (l *leader) repairStripes(ctx context.Context, maxPriority int, suspectDisks diskSet) (int, error) {
 	group := &rebuildGroup{leader: l, purpose: purposeRepair}
-	_, err := l.scanStripes(ctx, func(records []shard.StripeRecord) error {
+	selection := stripeSelection{
+		disks: l.topology.Load().selectAffectedDisks(suspectDisks),
+		filter: func(references []shard.DiskReference) bool {
+			return l.topology.Load().estimateHealth(references, suspectDisks).priority <= maxPriority
+		},
+	}
+	_, err := l.scanSelectedStripes(ctx, selection, func(records []shard.StripeRecord) error {
 		inspections, err := l.inspectStripes(ctx, listStripes(records), checkScope{disks: suspectDisks})
 		if err != nil {
 			return err

@@ -60,6 +60,7 @@ type Service struct {
 	activeRepairCount atomic.Int64
 
 	checkedFragments, damagedFragments, failedRebuilds prometheus.Counter
+	scannedStripes, digestedFragments                  prometheus.Counter
 	movedFragments, movedBytes                         *prometheus.CounterVec
 
 	// mutex guards leaders, and orders additions to workers before the cancellation of ctx.
@@ -69,7 +70,7 @@ type Service struct {
 	workers sync.WaitGroup
 }
 
-// Start registers REPORT_FRAGMENTS and CHECK_SHARD and begins to follow the host's leaderships.
+// Start registers the service's handlers and begins to follow the host's leaderships.
 func Start(options Options) *Service {
 	s := &Service{
 		options:            options,
@@ -85,7 +86,12 @@ func Start(options Options) *Service {
 	s.registerMetrics()
 	rpc.HandleAsync(options.Server, protocol.Method_REPORT_FRAGMENTS, rpc.AccessKey, s.handleReportFragments)
 	rpc.Handle(options.Server, protocol.Method_CHECK_SHARD, rpc.AccessAdmin, s.handleCheckShard)
-	for _, run := range []func(){s.runSupervisor, s.runReports, s.runContinuousAudit, s.runRebalancer} {
+	rpc.Handle(options.Server, protocol.Method_COMPARE_DIGESTS, rpc.AccessNode, s.handleCompareDigests)
+	loops := []func(){
+		s.runSupervisor, s.runReports, s.runIndexer, s.runIndexCompactor,
+		s.runContinuousAudit, s.runRebalancer,
+	}
+	for _, run := range loops {
 		s.workers.Go(run)
 	}
 	s.workers.Go(s.runDemoter)
@@ -100,7 +106,10 @@ func (s *Service) registerMetrics() {
 	s.checkedFragments = factory.NewCounter(describe("checked_fragments", "Fragments that a storage server was asked about."))
 	s.damagedFragments = factory.NewCounter(describe("damage_findings", "Checks that found a referenced fragment missing or corrupt."))
 	s.failedRebuilds = factory.NewCounter(describe("failed_rebuilds", "Rebuilds that failed and will be retried."))
+	s.scannedStripes = factory.NewCounter(describe("scanned_stripes", "Rows of stripes that scans have read."))
+	s.digestedFragments = factory.NewCounter(describe("digested_fragments", "Fragments that were audited by digest."))
 	s.movedFragments = factory.NewCounterVec(describe("fragments", "Fragments stored in a new location."), []string{"purpose"})
+	s.movedFragments.WithLabelValues(purposeRepair) // The series exists before the first repair.
 	s.movedBytes = factory.NewCounterVec(describe("bytes", "Bytes of fragments stored in a new location."), []string{"purpose"})
 }
 
@@ -110,6 +119,39 @@ func (s *Service) Close() {
 	s.cancel()
 	s.mutex.Unlock()
 	s.workers.Wait()
+}
+
+// serveRequest runs a handler that reads the database. Close cancels it and waits for it.
+func (s *Service) serveRequest(
+	ctx context.Context, handle func(context.Context) (rpc.Message, error),
+) (rpc.Message, error) {
+	stoppingError := protocol.Errorf(protocol.Code_UNAVAILABLE, "the repair service is stopping")
+	s.mutex.Lock()
+	if s.ctx.Err() != nil {
+		s.mutex.Unlock()
+		return nil, stoppingError
+	}
+	s.workers.Add(1)
+	s.mutex.Unlock()
+	defer s.workers.Done()
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer context.AfterFunc(s.ctx, cancel)()
+	defer cancel()
+	response, err := handle(ctx)
+	if s.ctx.Err() != nil {
+		return nil, stoppingError
+	}
+	return response, err
+}
+
+func (s *Service) validateShardID(shardID uint32) error {
+	shardCount := s.topology.Load().view.Settings().ShardCount
+	if shardID >= shardCount {
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"shard ID %d is not below shard_count %d", shardID, shardCount)
+	}
+	return nil
 }
 
 // GetReport returns the repair state of a shard, which is incomplete unless this server leads it.

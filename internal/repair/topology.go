@@ -35,6 +35,8 @@ type topology struct {
 	// hasUnhealthyDisk ignores removed disks, which no stripe references.
 	hasUnhealthyDisk bool
 	provisionalDisks diskSet
+	// relabeledDisks belong to the nodes whose failure domain has changed. Every excess fragment's stripe has one.
+	relabeledDisks diskSet
 	// relabelEpoch is the latest change of a failure domain that stripes may not yet obey, or 0.
 	relabelEpoch uint64
 	// minPlacementEpoch is the latest change of a label or replacement of a disk that a count must account for, or 0.
@@ -45,7 +47,11 @@ type topology struct {
 
 func newTopology(view *clustermap.View) *topology {
 	t := &topology{view: view, picker: placement.NewPicker(view), health: map[uint32]diskHealth{}}
+	t.relabeledDisks = diskSet{}
 	for _, disk := range view.Disks() {
+		if view.Node(disk.NodeId).GetIsRelabeling() {
+			t.relabeledDisks[disk.Id] = true
+		}
 		state := view.GetDiskState(disk)
 		health := diskHealth{state: state, isUnreachable: view.IsDiskUnreachable(disk)}
 		t.health[disk.Id] = health
@@ -87,7 +93,7 @@ type topologyChange struct {
 	// isCountObsolete means that a disk must newly be evacuated, or that every disk has returned. Other changes
 	// let a count in progress finish, since a flapping server would otherwise prevent every repair.
 	isCountObsolete bool
-	reopenedDiskIDs []uint32
+	hasReopenedDisk bool
 }
 
 func compareTopologies(previous, current *topology) (change topologyChange) {
@@ -98,7 +104,7 @@ func compareTopologies(previous, current *topology) (change topologyChange) {
 		change.hasHealthChanged = change.hasHealthChanged || previousDisk == nil || health != previousHealth
 		change.isCountObsolete = change.isCountObsolete || (health.mustEvacuate() && !previousHealth.mustEvacuate())
 		if previousDisk != nil && disk.OpenCount > previousDisk.OpenCount {
-			change.reopenedDiskIDs = append(change.reopenedDiskIDs, disk.Id)
+			change.hasReopenedDisk = true
 		}
 	}
 	return change

@@ -38,27 +38,45 @@ func (s *Shard) ScanDiskStripes(
 func (s *Shard) ScanFilteredStripes(
 	db *pebble.DB, diskIDs []uint32, filter StripeFilter, cursor []byte, limit int,
 ) (records []StripeRecord, nextCursor []byte, err error) {
-	if len(diskIDs) == 0 {
+	return s.runDiskScan(db, &diskScan{diskIDs: diskIDs, filter: filter, rowLimit: limit}, cursor)
+}
+
+// ScanStagedStripes is ScanDiskStripes in the order of the attempts that staged the referenced fragments on diskIDs,
+// so it finds a recently moved fragment of an old stripe. It returns a stripe once for each such attempt.
+func (s *Shard) ScanStagedStripes(
+	db *pebble.DB, diskIDs []uint32, cursor []byte, limit int,
+) (records []StripeRecord, nextCursor []byte, err error) {
+	return s.runDiskScan(db, &diskScan{diskIDs: diskIDs, isByStagingAttempt: true, rowLimit: limit}, cursor)
+}
+
+func (s *Shard) runDiskScan(db *pebble.DB, scan *diskScan, cursor []byte) ([]StripeRecord, []byte, error) {
+	if len(scan.diskIDs) == 0 {
 		return nil, nil, nil
 	}
-	scan := diskScan{diskIDs: slices.Compact(slices.Sorted(slices.Values(diskIDs))), filter: filter, rowLimit: limit}
-	nextCursor, err = runSnapshotQuery(s, db, func(r *reader) ([]byte, error) {
+	scan.diskIDs = slices.Compact(slices.Sorted(slices.Values(scan.diskIDs)))
+	rowLimit := scan.rowLimit
+	nextCursor, err := runSnapshotQuery(s, db, func(r *reader) ([]byte, error) {
 		scan.reader = r
 		return scan.readPage(cursor), nil
 	})
+	s.scannedRowCount.Add(int64(rowLimit - scan.rowLimit))
 	return scan.records, nextCursor, err
 }
 
-// diskScan reads one page of ScanFilteredStripes.
+// diskScan reads one page of the stripes of some disks.
 type diskScan struct {
 	*reader
 	// diskIDs is sorted.
 	diskIDs []uint32
 	filter  StripeFilter
+	// isByStagingAttempt selects the order of ScanStagedStripes.
+	isByStagingAttempt bool
 	// rowLimit is the number of attempts that may still be read.
 	rowLimit int
 	attempts *pebble.Iterator
 	records  []StripeRecord
+	// entries is reused for each attempt.
+	entries []diskEntry
 }
 
 // readPage returns the next cursor.
@@ -112,7 +130,7 @@ func (s *diskScan) readReferences(span timeRange) (references []DiskReference, e
 		var entries []indexEntry
 		entries, span.endUnixMs = s.readIndex(diskID, span, budget)
 		for _, entry := range entries {
-			if entry.kind.locatesStripe() {
+			if s.isScannedKind(entry.kind) {
 				reference := DiskReference{unixMs: entry.UnixMs, DiskID: diskID, IsRetired: entry.kind == kindRetired}
 				references = append(references, reference)
 			}
@@ -136,20 +154,33 @@ func (s *diskScan) readAttempts(prefix []byte) []byte {
 		s.recordError(err)
 		attempt := &row.Attempt{}
 		s.decodeRow(s.attempts.Key(), value, attempt)
-		if attempt.Stripe == nil {
-			continue
-		}
-		record := newStripeRecord(attemptID, attempt)
-		if s.hasScannedDisk(record.Stripe.DiskIds) || s.hasScannedDisk(record.RetiredDiskIDs) {
-			s.records = append(s.records, record)
-		}
+		s.addRecord(attemptID, attempt)
 	}
 	return nil
 }
 
-func (s *diskScan) hasScannedDisk(diskIDs []uint32) bool {
-	return slices.ContainsFunc(diskIDs, func(diskID uint32) bool {
-		_, isFound := slices.BinarySearch(s.diskIDs, diskID)
-		return isFound
+// addRecord adds the stripe of an attempt that has a scanned entry.
+func (s *diskScan) addRecord(attemptID []byte, attempt *row.Attempt) {
+	if (attempt.Stripe == nil) && !s.isByStagingAttempt {
+		return
+	}
+	s.entries, _ = s.appendRowEntries(s.entries[:0], attemptID, attempt)
+	isScanned := slices.ContainsFunc(s.entries, func(entry diskEntry) bool {
+		_, isFound := slices.BinarySearch(s.diskIDs, entry.diskID)
+		return isFound && s.isScannedKind(entry.kind)
 	})
+	if isScanned && (attempt.Stripe == nil) {
+		attemptID = attempt.OriginalAttemptId
+		attempt = s.getAttempt(attemptID)
+	}
+	if isScanned && (attempt != nil) {
+		s.records = append(s.records, newStripeRecord(attemptID, attempt))
+	}
+}
+
+func (s *diskScan) isScannedKind(kind entryKind) bool {
+	if s.isByStagingAttempt {
+		return kind.hasFingerprint()
+	}
+	return kind != kindReplacement
 }

@@ -32,11 +32,11 @@ func (s *Shard) VisitFingerprints(
 	})
 }
 
-// FindStripeByFingerprint returns the stripe that references a fragment with fingerprint on a disk, or nil.
-func (s *Shard) FindStripeByFingerprint(
+// FindStripesByFingerprint returns the stripes that reference a fragment with fingerprint on a disk.
+func (s *Shard) FindStripesByFingerprint(
 	db *pebble.DB, diskID uint32, fingerprint protocol.Fingerprint,
-) (*protocol.Stripe, error) {
-	return runSnapshotQuery(s, db, func(r *reader) (*protocol.Stripe, error) {
+) ([]*protocol.Stripe, error) {
+	return runSnapshotQuery(s, db, func(r *reader) (stripes []*protocol.Stripe, _ error) {
 		for key := range r.scanPrefix(r.makeAttemptKey(encodeTimePrefix(fingerprint.UnixMs))) {
 			stripe := r.findOwner(r.trimTable(key)).GetStripe()
 			index := slices.Index(stripe.GetDiskIds(), diskID)
@@ -44,9 +44,9 @@ func (s *Shard) FindStripeByFingerprint(
 				continue
 			}
 			if protocol.ComputeFingerprint(stripe.FragmentID(index), stripe.Checksums[index]) == fingerprint {
-				return stripe, nil
+				stripes = append(stripes, stripe)
 			}
 		}
-		return nil, nil
+		return stripes, nil
 	})
 }

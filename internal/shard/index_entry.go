@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/shard/row"
@@ -32,7 +33,6 @@ const (
 )
 
 func (k entryKind) hasFingerprint() bool { return k <= kindReplacement }
-func (k entryKind) locatesStripe() bool  { return k != kindReplacement }
 
 // An encoded entry begins with a varint: the time since the previous entry, above these flags.
 const (
@@ -104,29 +104,37 @@ func appendIndexEntries(entries []diskEntry, attemptID protocol.AttemptID, owner
 // ownerReadCost is the cost of reading a repair attempt's original, in sequentially read rows.
 const ownerReadCost = 32
 
+// appendRowEntries appends the entries of a decoded row of tableAttempts, whose stripe then references attemptID.
+func (r *reader) appendRowEntries(
+	entries []diskEntry, attemptID []byte, attempt *row.Attempt,
+) (_ []diskEntry, rowCost int) {
+	id := protocol.AttemptID(attemptID)
+	if attempt.Stripe != nil {
+		attempt.Stripe.AttemptId = attemptID
+		return appendIndexEntries(entries, id, attempt), 1
+	}
+	if len(attempt.IndexedFragments) == 0 {
+		return appendIndexEntries(entries, id, r.getAttempt(attempt.OriginalAttemptId)), ownerReadCost
+	}
+	for _, fragment := range attempt.IndexedFragments {
+		fingerprint := protocol.Fingerprint{UnixMs: id.UnixMilli(), Hash: fragment.Hash}
+		entries = append(entries, newDiskEntry(fragment.DiskId, kindReplacement, fingerprint))
+	}
+	return entries, 1
+}
+
 // deriveEntries passes the entries of the attempts in [start, end), two attempt IDs or prefixes, to visit. After about
 // rowLimit rows it stops, and returns the first attempt ID that it has not visited. Otherwise it returns nil.
 func (r *reader) deriveEntries(start, end []byte, rowLimit int, visit func(diskEntry)) []byte {
 	var entries []diskEntry
 	for key, value := range r.scanRange(r.makeAttemptKey(start), r.makeAttemptKey(end)) {
-		attemptID := protocol.AttemptID(r.trimTable(key))
 		attempt := &row.Attempt{}
 		if (rowLimit <= 0) || !r.decodeRow(key, value, attempt) {
-			return attemptID[:]
+			return slices.Clone(r.trimTable(key))
 		}
-		rowLimit--
-		entries = entries[:0]
-		for _, fragment := range attempt.IndexedFragments {
-			fingerprint := protocol.Fingerprint{UnixMs: attemptID.UnixMilli(), Hash: fragment.Hash}
-			entries = append(entries, newDiskEntry(fragment.DiskId, kindReplacement, fingerprint))
-		}
-		if attempt.Stripe != nil {
-			attempt.Stripe.AttemptId = attemptID[:]
-			entries = appendIndexEntries(entries, attemptID, attempt)
-		} else if len(entries) == 0 {
-			rowLimit -= ownerReadCost
-			entries = appendIndexEntries(entries, attemptID, r.getAttempt(attempt.OriginalAttemptId))
-		}
+		var rowCost int
+		entries, rowCost = r.appendRowEntries(entries[:0], r.trimTable(key), attempt)
+		rowLimit -= rowCost
 		for _, entry := range entries {
 			visit(entry)
 		}

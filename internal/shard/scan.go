@@ -44,8 +44,12 @@ func (s *Shard) ScanStripes(db *pebble.DB, cursor []byte, limit int) (records []
 		}
 		return nil, nil
 	})
+	s.scannedRowCount.Add(int64(len(records)))
 	return records, nextCursor, err
 }
+
+// TakeScannedRowCount returns the number of attempts that scans of stripes have read since the previous call.
+func (s *Shard) TakeScannedRowCount() int64 { return s.scannedRowCount.Swap(0) }
 
 // FindStripe returns the stripe that an original or a repair attempt belongs to, or nil if it has none.
 func (s *Shard) FindStripe(db *pebble.DB, attemptID protocol.AttemptID) (*protocol.Stripe, error) {

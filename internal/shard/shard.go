@@ -69,13 +69,14 @@ type Stats struct {
 // concurrently. Every other method is a query: it is safe from any goroutine and
 // consistent in itself, and its caller confirms leadership first.
 type Shard struct {
-	id             uint32
-	keyPrefix      keyspace
-	onKeysChanged  func([]ChangedKey)
-	getBucket      func(bucketID uint32) *protocol.Bucket
-	cachedRowCount int
-	published      atomic.Pointer[Stats]
-	rows           atomic.Pointer[rowCache]
+	id              uint32
+	keyPrefix       keyspace
+	onKeysChanged   func([]ChangedKey)
+	getBucket       func(bucketID uint32) *protocol.Bucket
+	cachedRowCount  int
+	published       atomic.Pointer[Stats]
+	rows            atomic.Pointer[rowCache]
+	scannedRowCount atomic.Int64
 
 	// The remaining fields cache rows, and include entries that are not yet published.
 	state   *row.State

@@ -42,15 +42,24 @@ func (b *backlog) getOldestAge() time.Duration {
 // collector deletes the fragments of one disk that their shard declares dead. The store lists the unconfirmed
 // fragments with their ages, so the collector has no state per fragment that could overflow or be lost in a restart.
 type collector struct {
-	disk  *disk
-	store *segment.Store
-	pass  fullPass
+	disk       *disk
+	store      *segment.Store
+	recentPass recentPass
+	digestPass digestPass
 	// settledAt holds, by shard ID, the start of the last round that left none of the shard's due questions open.
 	settledAt map[uint32]segment.Uptime
 }
 
 func newCollector(d *disk, store *segment.Store) *collector {
-	return &collector{disk: d, store: store, pass: newFullPass(store), settledAt: map[uint32]segment.Uptime{}}
+	c := &collector{disk: d, store: store, settledAt: map[uint32]segment.Uptime{}}
+	c.restartPasses()
+	return c
+}
+
+// restartPasses has every fragment checked again soon.
+func (c *collector) restartPasses() {
+	c.recentPass = newRecentPass(c.store)
+	c.digestPass = newDigestPass(c.store)
 }
 
 func (c *collector) run(ctx context.Context) {
@@ -72,7 +81,7 @@ func (c *collector) run(ctx context.Context) {
 		roundStartTime = time.Now()
 		if view.MayBeRecoveredSince(knownEpoch) {
 			// The recovered shards may have lost the commits of confirmed fragments.
-			c.pass = newFullPass(c.store)
+			c.restartPasses()
 		}
 		knownEpoch = view.Epoch()
 		c.runRound(ctx, newRound(c.disk, c.store, record.Id, view.Settings()))
@@ -89,12 +98,16 @@ func getRoundInterval(settings *protocol.Settings) time.Duration {
 func (c *collector) runRound(ctx context.Context, r *round) {
 	err := c.settleUnconfirmed(ctx, r)
 	if err == nil {
-		err = c.pass.checkNextPage(ctx, r)
+		err = c.recentPass.checkNextPage(ctx, r)
+	}
+	if err == nil {
+		err = c.digestPass.compareNextPage(ctx, r)
 	}
 	if err != nil && ctx.Err() == nil {
 		c.disk.logger.Warn("the collector's round is interrupted", "error", err)
 	}
 	c.publishBacklog()
+	c.reportCorruptFragments(ctx, r)
 }
 
 // visitUnconfirmed visits each page of the unconfirmed fragments, until visit fails.

@@ -59,6 +59,11 @@ func (r *round) getShardID(id protocol.FragmentID) uint32 {
 	return id.AttemptID().ShardID(r.settings.ShardCount)
 }
 
+// computeIssueTime returns the issue time of a fragment of the given age.
+func (r *round) computeIssueTime(age time.Duration) int64 {
+	return max(r.disk.options.WallClock().Add(-age).UnixMilli(), 0)
+}
+
 // limitExchange bounds the delay that an unreachable shard adds to a round.
 func (r *round) limitExchange(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, max(getRoundInterval(r.settings), minExchangeTimeout))
@@ -77,6 +82,22 @@ func (r *round) settleFragments(ctx context.Context, ids, expiredIDs []protocol.
 		r.hasOpenQuestion[r.getShardID(id)] = true
 	}
 	return err
+}
+
+// recheckFragments is applyVerdicts for fragments that may be confirmed. It makes those without a final verdict
+// unconfirmed, and returns those that received no answer.
+func (r *round) recheckFragments(ctx context.Context, ids []protocol.FragmentID) ([]protocol.FragmentID, error) {
+	verdicts, err := r.applyVerdicts(ctx, ids)
+	var undecidedIDs []protocol.FragmentID
+	for id, verdict := range verdicts {
+		if (verdict != protocol.Verdict_VERDICT_KEEP) && (verdict != protocol.Verdict_VERDICT_DEAD) {
+			undecidedIDs = append(undecidedIDs, id)
+		}
+	}
+	if (err == nil) && (len(undecidedIDs) > 0) {
+		err = r.store.Unconfirm(undecidedIDs)
+	}
+	return verdicts.selectUnanswered(ids), err
 }
 
 // applyVerdicts asks about fragments, deletes those with a DEAD verdict and confirms those with a KEEP verdict.

@@ -101,7 +101,7 @@ func TestRestartFindsUnconfirmedAndLeakedFragments(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		n := c.startNode("storage", 1)
 		// These fill the first pages of the full pass, and more than one request.
-		const confirmedCount = 3 * firstPassPageSize
+		const confirmedCount = 3 * recentPassPageSize
 		time.Sleep(verdictDelay)
 		for range confirmedCount {
 			c.setVerdict(protocol.Verdict_VERDICT_KEEP, n.write(1, 0, 1))
@@ -201,7 +201,7 @@ func TestFullPassResumesAfterCrashes(t *testing.T) {
 		time.Sleep(verdictDelay)
 		first := n.write(1, 0, 1)
 		time.Sleep(time.Millisecond)
-		c.setVerdict(protocol.Verdict_VERDICT_KEEP, n.writeMany(0, 2*firstPassPageSize)...)
+		c.setVerdict(protocol.Verdict_VERDICT_KEEP, n.writeMany(0, 2*recentPassPageSize)...)
 		time.Sleep(time.Millisecond)
 		last := n.write(1, 0, 1)
 		c.setVerdict(protocol.Verdict_VERDICT_KEEP, first, last)

@@ -51,6 +51,8 @@ type disk struct {
 	// backlog is the collector's latest summary.
 	backlog                     atomic.Pointer[backlog]
 	scrubbedBytes, corruptCount atomic.Uint64
+	// reportedAt is the time of the latest report of a corrupt fragment, or nil.
+	reportedAt atomic.Pointer[time.Time]
 }
 
 func newDisk(options *Options, path string) *disk {

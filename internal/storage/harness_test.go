@@ -51,6 +51,7 @@ type testCluster struct {
 	questionCounts map[protocol.FragmentID]int
 	requestCount   int
 	reportedIDs    []protocol.FragmentID
+	digestRequests []*protocol.CompareDigestsRequest
 	diskReports    map[uint32]*protocol.DiskReport
 }
 
@@ -121,6 +122,7 @@ func (c *testCluster) startMetadataServer(address string) {
 	rpc.Handle(server, protocol.Method_WATCH_MAP, rpc.AccessNode, c.watchMap)
 	handleLocked(c, server, protocol.Method_GET_MAP, func(*protocol.GetMapRequest) rpc.Message { return c.clusterMap })
 	handleLocked(c, server, protocol.Method_REGISTER_NODE, c.registerNodeLocked)
+	handleLocked(c, server, protocol.Method_COMPARE_DIGESTS, c.compareDigestsLocked)
 	handleLocked(c, server, protocol.Method_HEARTBEAT, func(request *protocol.HeartbeatRequest) rpc.Message {
 		for _, report := range request.Disks {
 			c.diskReports[report.DiskId] = report

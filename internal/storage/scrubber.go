@@ -8,7 +8,6 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/segment"
 )
 
@@ -91,7 +90,7 @@ func (s *scrubber) scrubPage(ctx context.Context, diskID, shardCount uint32, cur
 		if code := protocol.GetCode(err); code == protocol.Code_CORRUPT {
 			s.disk.corruptCount.Add(1)
 			s.disk.logger.Error("found a corrupt fragment", "error", err)
-			s.reportFragment(ctx, diskID, id.AttemptID().ShardID(shardCount), id)
+			s.disk.reportFragment(ctx, diskID, id.AttemptID().ShardID(shardCount), id)
 		} else if err != nil && code != protocol.Code_NOT_FOUND {
 			return err
 		}
@@ -102,17 +101,4 @@ func (s *scrubber) scrubPage(ctx context.Context, diskID, shardCount uint32, cur
 	}
 	s.store.UpdateProgress(func(progress *segment.Progress) { progress.ScrubCursor = next })
 	return nil
-}
-
-// reportFragment is a hint. If it is lost, the shard's audit finds the fragment, which the store has marked.
-func (s *scrubber) reportFragment(ctx context.Context, diskID, shardID uint32, id protocol.FragmentID) {
-	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
-	defer cancel()
-	err := s.disk.options.Router.CallGroup(ctx, shardID, rpc.Request{
-		Method:  protocol.Method_REPORT_FRAGMENTS,
-		Message: &protocol.ReportFragmentsRequest{DiskId: diskID, FragmentIds: id[:]},
-	})
-	if err != nil {
-		s.disk.logger.Warn("cannot report a corrupt fragment", "fragment", id.String(), "error", err)
-	}
 }

@@ -131,6 +131,9 @@ func (r *run) waitUntilHealthy(operate func(*admin.Status)) bool {
 			}
 		}
 		result, err := admin.CheckCluster(ctx, r.router, admin.CheckOptions{VerifyData: true})
+		if (err == nil) && (result.IndexMismatchCount > 0) {
+			r.workload.AddViolation(history.Healing, "the index by disk differs from the stripes: %+v", *result)
+		}
 		if err == nil && (result.DegradedStripeCount > 0 || result.UnreadableObjectCount > 0 || len(result.UnreachableDisks) > 0) {
 			err = fmt.Errorf("fsck found %+v", *result)
 		}

@@ -188,6 +188,17 @@ var mutants = []mutant{
 		},
 	},
 	{
+		name:             "disk-index",
+		faultKinds:       "duplicate",
+		simulatedFlags:   []string{"-duration=1m"},
+		expectedPromises: []history.Promise{history.Healing},
+		// Each batch omits the first entry of each disk.
+		substitutions: []substitution{
+			{"internal/shard/index_write.go", "diskID, entriesByDisk[diskID])", "diskID, entriesByDisk[diskID][1:])"},
+			{"internal/shard/index_read.go", "Assert(isMatched ||", "Assert(true ||"},
+		},
+	},
+	{
 		name:             "commit-index-in-appends",
 		faultKinds:       "replica-move",
 		simulatedFlags:   []string{"-duration=0s", "-shards=48"},
