@@ -8,7 +8,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/async"
 )
 
-// timeLimiterWindow is the most idle time for which a TimeLimiter saves its share.
+// timeLimiterWindow is the most idle time for which a TimeLimiter saves its share. It also bounds the delay of
+// each operation in Run, so that one long operation outside Run cannot stop the others.
 const timeLimiterWindow = time.Second
 
 // TimeLimiter keeps the background work of a device within a share of its time. An operation is charged its whole
@@ -42,7 +43,7 @@ func (l *TimeLimiter) Run(ctx context.Context, operation func() error) error {
 		return ctx.Err()
 	}
 	defer func() { <-l.slot }()
-	err := async.Sleep(ctx, l.GetDelay())
+	err := async.Sleep(ctx, min(l.getDelay(), timeLimiterWindow))
 	if err != nil {
 		return err
 	}
@@ -66,11 +67,10 @@ func (l *TimeLimiter) ChargeSince(startedAt time.Time) {
 	l.chargedTime += duration
 }
 
-// GetDelay returns how long the next operation must wait. It is for callers that cannot block in Run.
-func (l *TimeLimiter) GetDelay() time.Duration {
-	if l == nil {
-		return 0
-	}
+// IsExhausted reports whether an operation outside Run must be postponed. Short operations in Run never cause that.
+func (l *TimeLimiter) IsExhausted() bool { return l != nil && l.getDelay() > timeLimiterWindow }
+
+func (l *TimeLimiter) getDelay() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return max(time.Until(l.readyAt), 0)

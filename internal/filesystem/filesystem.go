@@ -56,6 +56,8 @@ type CachedFile interface {
 	DataFile
 	// Prefetch returns once a range is in the page cache, or with the error that reading it would give.
 	Prefetch(offset, length int64) error
+	// StartReadAhead queues the reads of a range that is not in the page cache, in order.
+	StartReadAhead(offset, length int64)
 	// GetDescriptor returns the file descriptor, which is valid until Close.
 	GetDescriptor() int
 }

@@ -66,6 +66,14 @@ func (f *osFile) GetDescriptor() int { return f.descriptor }
 // openNullDevice returns a descriptor that stays open for the life of the process.
 var openNullDevice = sync.OnceValues(func() (int, error) { return unix.Open(os.DevNull, unix.O_WRONLY|unix.O_CLOEXEC, 0) })
 
+func (f *osFile) StartReadAhead(offset, length int64) {
+	// The kernel truncates each advice to the device's readahead size, which is at least this by default.
+	const adviceBytes = 128 << 10
+	for end := offset + length; offset < end; offset += adviceBytes {
+		_ = unix.Fadvise(f.descriptor, offset, min(adviceBytes, end-offset), unix.FADV_WILLNEED)
+	}
+}
+
 func (f *osFile) Prefetch(offset, length int64) error {
 	end := offset + length
 	var status unix.Cachestat_t

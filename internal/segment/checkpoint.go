@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -30,6 +31,8 @@ type checkpointState struct {
 	Version int
 	StoreID uint64
 	Uptime  Uptime
+	// CheckpointID is random for each checkpoint, or 0 if v0.1.0 wrote it.
+	CheckpointID uint64
 	// Position follows the last commit in the index.
 	Position Position
 	// LogNumber is the last delete log in the index.
@@ -45,6 +48,7 @@ type checkpointState struct {
 
 // checkpoint is a consistent copy of the index's changes.
 type checkpoint struct {
+	previousID  uint64
 	state       checkpointState
 	entries     changeSet[entry]
 	unconfirmed changeSet[Uptime]
@@ -105,6 +109,9 @@ func (x *index) beginCheckpoint() checkpoint {
 	frozen := checkpoint{
 		state: x.state, entries: x.recent, unconfirmed: x.recentUnconfirmed, segments: map[uint32]segmentUsage{},
 	}
+	frozen.previousID = x.state.CheckpointID
+	x.state.CheckpointID = rand.Uint64()
+	frozen.state.CheckpointID = x.state.CheckpointID
 	frozen.state.Retained = maps.Clone(x.state.Retained)
 	for segmentID := range x.changedSegments {
 		frozen.segments[segmentID] = x.segments[segmentID]
@@ -126,6 +133,12 @@ func (x *index) beginCheckpoint() checkpoint {
 func (x *index) writeCheckpoint(frozen checkpoint) error {
 	var err error
 	frozen.unconfirmed, err = x.omitRedundantDeletions(frozen.unconfirmed)
+	store := x.database.store
+	if err == nil && store.isIndexExternal() {
+		err = x.database.mutateStore(func() error {
+			return store.writeIndexLink(store.indexPath, frozen.previousID, frozen.state.CheckpointID)
+		})
+	}
 	if err != nil {
 		return err
 	}

@@ -143,6 +143,8 @@ func (c *committer) appendFragments() error {
 
 // writeDurably writes the commit. No fragment is acknowledged before its sync.
 func (c *committer) writeDurably(offset int64) error {
+	c.store.activeSyncCount.Add(1)
+	defer c.store.activeSyncCount.Add(-1)
 	startTime := time.Now()
 	err := c.file.WriteVectorAt(c.vector, offset)
 	c.timing.writeDuration = time.Since(startTime)
@@ -205,7 +207,8 @@ func (c *committer) prepareSegment(size int64) error {
 			return s.fail(err)
 		}
 		s.committers.isSpaceLow.Store(freeBytes < minParallelFreeBytes)
-		if c.budgetBytes = int64(min(freeBytes, spaceCheckBytes)); c.budgetBytes < size {
+		c.budgetBytes = int64(min(freeBytes, uint64(max(spaceCheckBytes, size))))
+		if c.budgetBytes < size {
 			return s.newFullError()
 		}
 	}

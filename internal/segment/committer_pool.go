@@ -55,6 +55,11 @@ func newCommitterPool(store *Store) *committerPool {
 	p := &committerPool{store: store, activeIDs: map[protocol.FragmentID]struct{}{}}
 	p.small.limitBytes = maxSmallQueueBytes
 	p.large.limitBytes = maxLargeQueueBytes
+	p.small.commitLimitBytes = maxCommitBytes
+	if store.isHardDisk() {
+		p.small.commitLimitBytes = maxHardDiskCommitBytes
+	}
+	p.large.commitLimitBytes = p.small.commitLimitBytes
 	p.pauseChanged.L = &p.mutex
 	for i := range p.committers {
 		p.committers[i] = newCommitter(store)
@@ -81,6 +86,9 @@ func (p *committerPool) runCommitter(c *committer) {
 	for {
 		select {
 		case <-c.wake:
+			if p.store.isHardDisk() {
+				time.Sleep(hardDiskCommitDelay)
+			}
 			p.commitQueued(c)
 			continue
 		case <-p.store.isClosing:
@@ -150,7 +158,7 @@ func (p *committerPool) assignNextCommit(c *committer) bool {
 // selectLaneLocked returns the lane from which the idle committer c may take a commit, or nil.
 func (p *committerPool) selectLaneLocked(c *committer) *lane {
 	isFirst := c == p.committers[0]
-	isSerial := (p.largeCommitLimit == 0) || p.isSpaceLow.Load()
+	isSerial := (p.largeCommitLimit == 0) || p.isSpaceLow.Load() || p.store.isHardDisk()
 	if isSerial && (!isFirst || (p.countCommitsLocked() > 0)) {
 		return nil
 	}

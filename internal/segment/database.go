@@ -36,7 +36,7 @@ type database struct {
 }
 
 func openDatabase(store *Store) (*database, error) {
-	if err := filesystem.RemoveWriteAheadLogs(store.options.FS, store.joinPath(indexDirectory)); err != nil {
+	if err := filesystem.RemoveWriteAheadLogs(store.options.FS, store.indexPath); err != nil {
 		return nil, err
 	}
 	d := &database{store: store}
@@ -63,7 +63,7 @@ func openDatabase(store *Store) (*database, error) {
 	options.Experimental.FileCacheShards = 1
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	db, err := pebble.Open(store.joinPath(indexDirectory), options)
+	db, err := pebble.Open(store.indexPath, options)
 	if err != nil {
 		// guardedFS has already recorded any write error, so what remains is a damaged index.
 		return nil, fmt.Errorf("%w: %w", ErrIndexCorrupt, err)
@@ -74,9 +74,9 @@ func openDatabase(store *Store) (*database, error) {
 
 func (d *database) fail(err error) error {
 	if pebble.IsCorruptionError(err) {
-		err = fmt.Errorf("%w: %w", ErrIndexCorrupt, err)
+		return d.store.fail(fmt.Errorf("%w: %w", ErrIndexCorrupt, err))
 	}
-	return d.store.fail(err)
+	return d.store.fail(d.store.classifyIndexError(err))
 }
 
 // use runs action unless the store is offline. An error from action fails the store.
@@ -148,19 +148,28 @@ func (d *database) close() {
 // mutate runs one of Pebble's changes to the file system. On a full disk it
 // waits for space, because Pebble treats a failed manifest write as fatal. Once
 // the store has failed it refuses, so the index stays as a crash would leave it.
-func (d *database) mutate(change func() error) error {
+func (d *database) mutate(change func() error) error { return d.runChange(change, d.fail) }
+
+// mutateStore is mutate for a file that is in the store's directory even if the index is not.
+func (d *database) mutateStore(change func() error) error {
+	d.store.activeSyncCount.Add(1)
+	defer d.store.activeSyncCount.Add(-1)
+	return d.runChange(change, d.store.fail)
+}
+
+func (d *database) runChange(change func() error, fail func(error) error) error {
 	for d.store.ctx.Err() == nil {
 		err := change()
 		if err == nil {
 			return nil
 		}
 		if !filesystem.IsFull(err) || !d.canWaitForSpace.Load() {
-			return d.store.fail(err)
+			return fail(err)
 		}
 		select {
 		case <-time.After(spaceRetryDelay):
 		case <-d.store.isClosing:
-			return d.store.fail(err)
+			return fail(err)
 		case <-d.store.Done():
 		}
 	}
@@ -244,7 +253,7 @@ func (f guardedFile) SyncData() error { return f.reportSync(f.File.SyncData()) }
 
 func (f guardedFile) reportSync(err error) error {
 	if err != nil {
-		f.database.store.cancel(err)
+		_ = f.database.fail(err)
 	}
 	return nil
 }

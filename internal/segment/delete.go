@@ -98,6 +98,8 @@ type deleteLog struct {
 
 // flush makes the unwritten tombstones durable. It can be repeated after ENOSPC.
 func (l *deleteLog) flush() error {
+	l.store.activeSyncCount.Add(1)
+	defer l.store.activeSyncCount.Add(-1)
 	if len(l.unwritten) == 0 {
 		return nil
 	}
@@ -143,7 +145,7 @@ func (s *Store) removeDeleteLogs(numbers []uint32) error {
 	if len(numbers) == 0 {
 		return nil
 	}
-	err := s.index.database.mutate(func() error {
+	err := s.index.database.mutateStore(func() error {
 		return filesystem.ReplaceFile(s.options.FS, s.joinPath(checkpointName), fmt.Appendln(nil, numbers[len(numbers)-1]))
 	})
 	for _, number := range numbers {

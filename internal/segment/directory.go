@@ -22,6 +22,7 @@ const (
 	formatName        = "FORMAT"
 	formatCopyName    = "FORMAT.copy"
 	checkpointName    = "CHECKPOINT"
+	indexLinkName     = "INDEX_LINK"
 	ballastName       = "BALLAST"
 	indexDirectory    = "index"
 	discardDirectory  = "index.discarded"
@@ -92,7 +93,7 @@ func (s *Store) openDirectory() error {
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{segmentsDirectory, deletesDirectory, indexDirectory} {
+	for _, name := range []string{segmentsDirectory, deletesDirectory} {
 		if err := fileSystem.MkdirAll(s.joinPath(name), 0o700); err != nil {
 			return err
 		}
@@ -158,8 +159,11 @@ func computeReserveBytes(capacityBytes uint64) uint64 {
 	return min(max(capacityBytes/100, minReserveBytes), maxReserveBytes)
 }
 
-// discardIndex removes the index. The rename makes that atomic in a crash.
+// discardIndex removes the index, or the link to an external one. The rename makes that atomic in a crash.
 func (s *Store) discardIndex() error {
+	if s.isIndexExternal() {
+		return s.removeIndexLink()
+	}
 	fileSystem, discardPath := s.options.FS, s.joinPath(discardDirectory)
 	if err := fileSystem.RemoveAll(discardPath); err != nil {
 		return err

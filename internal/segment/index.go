@@ -66,7 +66,8 @@ type index struct {
 	maxRemovedSegmentID uint32
 }
 
-func openIndex(store *Store) (*index, error) {
+// openIndex requires that the index matches link, unless that is nil.
+func openIndex(store *Store, link *indexLink) (*index, error) {
 	database, err := openDatabase(store)
 	if err != nil {
 		return nil, err
@@ -77,6 +78,9 @@ func openIndex(store *Store) (*index, error) {
 		recent: newChangeSet[entry](), recentUnconfirmed: newChangeSet[Uptime](), openedAt: time.Now(),
 	}
 	err = x.loadCheckpoint(store.ID())
+	if err == nil {
+		err = link.checkCheckpoint(x.state.CheckpointID)
+	}
 	if err != nil {
 		return x, err
 	}

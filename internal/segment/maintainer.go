@@ -47,9 +47,12 @@ type maintainer struct {
 	rewriteFailedAt map[uint32]time.Time
 	// checkpointDone is not nil while a checkpoint is being written.
 	checkpointDone chan struct{}
+	// queuedDeletes holds the fragments of the delete tasks that wait on deleteResults.
+	queuedDeletes []protocol.FragmentID
+	deleteResults []chan error
 
 	// Each timer is nil while it has nothing to do, so an idle store never wakes.
-	reclaimTimer, checkpointTimer, compactionTimer, rewriteTimer <-chan time.Time
+	reclaimTimer, checkpointTimer, compactionTimer, rewriteTimer, deleteTimer <-chan time.Time
 }
 
 func newMaintainer(store *Store) *maintainer {
@@ -69,10 +72,11 @@ func (m *maintainer) run(committerDone <-chan struct{}) {
 		select {
 		case request := <-s.tasks:
 			m.runTasks(request)
+		case <-m.deleteTimer:
+			m.runQueuedDeletes()
 		case <-s.index.changed:
 		case <-m.reclaimTimer:
-			m.reclaimTimer = nil
-			m.check(m.reclaimDueGarbage())
+			m.runInBackground(&m.reclaimTimer, m.reclaimDueGarbage)
 		case <-m.checkpointTimer:
 			m.checkpointTimer = nil
 			m.startCheckpoint()
@@ -84,11 +88,9 @@ func (m *maintainer) run(committerDone <-chan struct{}) {
 		case <-m.checkpointDone:
 			m.checkpointDone = nil
 		case <-m.compactionTimer:
-			m.compactionTimer = nil
-			m.check(m.compactSegment())
+			m.runInBackground(&m.compactionTimer, m.compactSegment)
 		case <-m.rewriteTimer:
-			m.rewriteTimer = nil
-			m.check(m.rewriteSegments())
+			m.runInBackground(&m.rewriteTimer, m.rewriteSegments)
 		case <-committerDone:
 			m.stop()
 			return
@@ -123,16 +125,15 @@ func (m *maintainer) check(err error) {
 
 // runTasks runs first and the tasks that are already waiting. Their deletes share one sync.
 func (m *maintainer) runTasks(first task) {
-	var ids []protocol.FragmentID
-	var results []chan error
 	for request, isWaiting := first, true; isWaiting; {
 		if request.action != nil {
 			request.result <- request.action()
 		} else {
-			ids, results = append(ids, request.ids...), append(results, request.result)
+			m.queuedDeletes = append(m.queuedDeletes, request.ids...)
+			m.deleteResults = append(m.deleteResults, request.result)
 		}
 		isWaiting = false
-		if len(ids) < protocol.MaxBatchFragments {
+		if len(m.queuedDeletes) < protocol.MaxBatchFragments {
 			select {
 			case request = <-m.store.tasks:
 				isWaiting = true
@@ -140,12 +141,24 @@ func (m *maintainer) runTasks(first task) {
 			}
 		}
 	}
-	if len(results) > 0 {
-		err := m.deleteFragments(ids)
-		for _, result := range results {
-			result <- err
-		}
+	if !m.store.isHardDisk() || len(m.queuedDeletes) == 0 || len(m.queuedDeletes) >= minPromptDeleteCount {
+		m.runQueuedDeletes()
+	} else if m.deleteTimer == nil {
+		m.deleteTimer = time.After(hardDiskDeleteDelay)
 	}
+}
+
+func (m *maintainer) runQueuedDeletes() {
+	if len(m.deleteResults) == 0 {
+		return
+	}
+	err := m.deleteFragments(m.queuedDeletes)
+	for _, result := range m.deleteResults {
+		result <- err
+	}
+	m.queuedDeletes = nil
+	m.deleteResults = nil
+	m.deleteTimer = nil
 }
 
 // startCheckpoint writes in the background: on a full disk, the write waits for the space that deletes free.
@@ -206,6 +219,7 @@ func (m *maintainer) prepareCheckpoint() (write func() error, err error) {
 }
 
 func (m *maintainer) stop() {
+	m.runQueuedDeletes()
 	m.waitForCheckpoint()
 	if hasChanges, _, _ := m.store.index.getBacklog(); hasChanges {
 		m.startCheckpoint()

@@ -109,9 +109,10 @@ func (m *storeModel) restart(t *rapid.T) {
 		m.memory = crashed
 	}
 	if rapid.Bool().Draw(t, "is index lost") {
-		require.NoError(t, m.memory.RemoveAll(m.store.joinPath(indexDirectory)))
+		require.NoError(t, m.memory.RemoveAll(m.store.indexPath))
 	}
-	m.store = openTestStore(t, m.memory)
+	indexParent := rapid.SampledFrom([]string{"", flashDirectory}).Draw(t, "index parent")
+	m.store = openWithIndexParent(t, m.memory, indexParent)
 	for id := range m.isConfirmed {
 		m.isConfirmed[id] = false
 	}

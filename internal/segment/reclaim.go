@@ -73,13 +73,18 @@ func (m *maintainer) planHoles(garbage []location) ([]pageRange, error) {
 	for len(garbage) > 0 {
 		first := garbage[0]
 		count := countPrefix(garbage, func(l location) bool { return l.headerPage == first.headerPage })
-		err := m.store.scanGroups(newPosition(first.segmentID, first.headerPage), first.headerPage+1, func(g group) (bool, error) {
-			live, err := m.store.findLiveRecords(g, 1)
-			if err == nil && len(live) == 0 {
-				addHole(first.headerPage, g.getEndPage())
-			}
-			return false, err
-		})
+		var err error
+		// Reading a header costs a hard disk a seek, so there a header that outlives its first record stays.
+		if !m.store.isHardDisk() || first.dataPage == first.headerPage+1 {
+			start := newPosition(first.segmentID, first.headerPage)
+			err = m.store.scanGroups(start, first.headerPage+1, func(g group) (bool, error) {
+				live, err := m.store.findLiveRecords(g, 1)
+				if err == nil && len(live) == 0 {
+					addHole(first.headerPage, g.getEndPage())
+				}
+				return false, err
+			})
+		}
 		// An unreadable header stays until its segment is unlinked.
 		if errors.Is(err, fs.ErrNotExist) || isOutOfDescriptors(err) {
 			return nil, err
@@ -110,6 +115,8 @@ func (m *maintainer) punchHoles(segmentID uint32, holes []pageRange) error {
 
 // syncReclamation makes every hole and unlink durable. A rebuild would otherwise find deleted fragments.
 func (m *maintainer) syncReclamation() error {
+	m.store.activeSyncCount.Add(1)
+	defer m.store.activeSyncCount.Add(-1)
 	if m.hasUnsyncedUnlinks {
 		if err := filesystem.SyncDirectory(m.store.options.FS, m.store.joinPath(segmentsDirectory)); err != nil {
 			return err

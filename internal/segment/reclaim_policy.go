@@ -91,12 +91,13 @@ func (m *maintainer) reclaimDueGarbage() error {
 			break
 		}
 		// The credit lets a pass punch several segments before the duty limit applies.
-		if m.punchDebtEnd.Sub(start) > reclaimDelay {
+		if m.store.isHardDisk() || m.punchDebtEnd.Sub(start) > reclaimDelay {
 			isLarge := pending.totalBytes >= largeGarbageBytes*uint64(len(pending.locations))
 			if !isLarge && totalBytes <= limitBytes && start.Sub(pending.createdAt) < maxGarbageAge {
 				continue
 			}
-			if m.store.index.isCopyCheaper(segmentID, len(pending.locations)) {
+			// A copy would cost a hard disk one seek per fragment.
+			if !m.store.isHardDisk() && m.store.index.isCopyCheaper(segmentID, len(pending.locations)) {
 				m.moveFragments(segmentID, m.store.enqueueMoves)
 			}
 		}

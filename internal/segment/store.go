@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -25,7 +26,7 @@ import (
 
 const defaultSegmentBytes = 256 << 20
 
-// ErrIndexCorrupt is in the chain of Store.Err when the index failed a checksum.
+// ErrIndexCorrupt is in the chain of Store.Err when the index failed a checksum, or its own device failed.
 // Close then discards the index, and the next Open rebuilds it.
 var ErrIndexCorrupt = errors.New("the index is corrupt")
 
@@ -40,6 +41,10 @@ type Options struct {
 	Logger    *slog.Logger
 	// SegmentBytes is the size at which a segment is sealed; 0 selects 256 MiB.
 	SegmentBytes int64
+	// Background limits the background I/O of a hard disk. It is nil for any other device.
+	Background *admission.TimeLimiter
+	// IndexParent, if set, is a directory on a faster device in which stores keep their indexes while it works.
+	IndexParent string
 }
 
 // Store is the fragment store of one disk. Its methods may be called
@@ -54,7 +59,13 @@ type Store struct {
 	tasks      chan task
 	// checkpointRequests wakes the maintainer.
 	checkpointRequests chan struct{}
-	corruptIDs         corruptSet
+	// indexPath is constant once the store is open. indexLock is nil unless Options.IndexParent is usable.
+	indexPath string
+	indexLock io.Closer
+	// readAheadMutex keeps the device requests of two fragments from interleaving.
+	readAheadMutex  sync.Mutex
+	activeSyncCount atomic.Int32
+	corruptIDs      corruptSet
 
 	// ctx ends when the store fails or has closed, and isClosing when Close begins.
 	ctx       context.Context
@@ -90,6 +101,11 @@ func Open(options Options) (*Store, error) {
 		options.Logger.Warn("rebuilding the index from the segments", "error", err)
 		store, err = openStore(options)
 	}
+	if errors.Is(err, ErrIndexCorrupt) && options.IndexParent != "" {
+		options.Logger.Warn("rebuilding the index on its own disk", "error", err)
+		options.IndexParent = ""
+		store, err = openStore(options)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open disk %s: %w", options.Directory, err)
 	}
@@ -105,7 +121,7 @@ func openStore(options Options) (*Store, error) {
 	maintainer := newMaintainer(s)
 	err := s.openDirectory()
 	if err == nil {
-		s.index, err = openIndex(s)
+		err = s.openIndexAtTarget()
 	}
 	if err == nil {
 		err = s.probeFileSystem()
@@ -152,8 +168,10 @@ func (s *Store) release() error {
 		err = s.discardIndex()
 	}
 	s.files.close()
-	if s.lock != nil {
-		err = errors.Join(err, s.lock.Close())
+	for _, lock := range []io.Closer{s.indexLock, s.lock} {
+		if lock != nil {
+			err = errors.Join(err, lock.Close())
+		}
 	}
 	return err
 }

@@ -67,6 +67,8 @@ func validateFragment(fragment Fragment) error {
 type lane struct {
 	requests                []writeRequest
 	queuedBytes, limitBytes int
+	// commitLimitBytes bounds the data of one commit.
+	commitLimitBytes int
 	// commitCount is the number of running commits that came from this lane.
 	commitCount int
 }
@@ -96,7 +98,7 @@ func (l *lane) takeRequests(taken []writeRequest, activeIDs map[protocol.Fragmen
 	for ; count < len(l.requests); count++ {
 		request := &l.requests[count]
 		_, isActive := activeIDs[request.ID]
-		if isActive || (totalBytes+request.getPaddedSize() > maxCommitBytes) {
+		if isActive || (totalBytes+request.getPaddedSize() > l.commitLimitBytes) {
 			break
 		}
 		totalBytes += request.getPaddedSize()
