@@ -1,6 +1,7 @@
 package parallelism
 
 import (
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -63,4 +64,14 @@ func TestBacklogStaysBoundedOnContendedMachine(t *testing.T) {
 
 func TestRuntimeReportsRunnableCount(t *testing.T) {
 	require.NotPanics(t, func() { readRunnableCount() })
+}
+
+func TestDiskWritersGetProcessorsOnSmallMachines(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for writerCount, expectedCount := range []int{2, minProcessorCount} {
+		runtime.GOMAXPROCS(2)
+		Adjust(t.Context(), writerCount)
+		require.Equal(t, expectedCount, runtime.GOMAXPROCS(0))
+	}
 }
