@@ -10,6 +10,7 @@ import (
 
 func (s *Service) registerHandlers() {
 	server := s.options.Server
+	s.options.Router.PreferControlReplicas()
 	rpc.Handle(server, protocol.Method_WATCH_MAP, rpc.AccessKey, s.watchMap)
 	rpc.Handle(server, protocol.Method_GET_MAP, rpc.AccessKey, s.getMap)
 	rpc.Handle(server, protocol.Method_REGISTER_NODE, rpc.AccessNode, s.registerNode)

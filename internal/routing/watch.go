@@ -57,6 +57,16 @@ func (r *Router) setWatchError(err error) {
 	r.broadcastLocked()
 }
 
+// PreferControlReplicas makes the router poll the control group's replicas for the map. A server that answers
+// WATCH_MAP needs that: servers that poll each other would all learn of a change only after watchWait.
+func (r *Router) PreferControlReplicas() { r.prefersControlReplicas.Store(true) }
+
+func hostsControlReplica(view *clustermap.View, address string) bool {
+	return slices.ContainsFunc(view.Group(protocol.ControlGroupID).GetReplicas(), func(replica *protocol.Replica) bool {
+		return view.Node(replica.NodeID()).GetAddress() == address
+	})
+}
+
 // listWatchAddresses returns the metadata servers in random order, except that the unresponsive ones
 // and lastAddress, whose map may be stale, come last.
 func (r *Router) listWatchAddresses(view *clustermap.View, lastAddress string) []string {
@@ -68,17 +78,21 @@ func (r *Router) listWatchAddresses(view *clustermap.View, lastAddress string) [
 			}
 		}
 	}
-	var preferred, others []string
+	var replicas, preferred, others []string
 	for _, index := range rand.Perm(len(addresses)) {
-		if address := addresses[index]; address != lastAddress && r.pool.IsResponsive(address) {
-			preferred = append(preferred, address)
-		} else if address == lastAddress {
+		address := addresses[index]
+		switch {
+		case address == lastAddress:
 			others = slices.Insert(others, 0, address)
-		} else {
+		case !r.pool.IsResponsive(address):
 			others = append(others, address)
+		case (view != nil) && r.prefersControlReplicas.Load() && hostsControlReplica(view, address):
+			replicas = append(replicas, address)
+		default:
+			preferred = append(preferred, address)
 		}
 	}
-	return append(preferred, others...)
+	return slices.Concat(replicas, preferred, others)
 }
 
 // pollMap long-polls one server after another until one answers, and returns its address.
