@@ -448,8 +448,10 @@ type RebuildFragmentsRequest struct {
 	AttemptId       []byte                 `protobuf:"bytes,2,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	FragmentIndexes []uint32               `protobuf:"varint,3,rep,packed,name=fragment_indexes,json=fragmentIndexes,proto3" json:"fragment_indexes,omitempty"`
 	DiskIds         []uint32               `protobuf:"varint,4,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The receiver declines instead of queueing the request behind others.
+	MayDecline    bool `protobuf:"varint,40,opt,name=may_decline,json=mayDecline,proto3" json:"may_decline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RebuildFragmentsRequest) Reset() {
@@ -510,6 +512,58 @@ func (x *RebuildFragmentsRequest) GetDiskIds() []uint32 {
 	return nil
 }
 
+func (x *RebuildFragmentsRequest) GetMayDecline() bool {
+	if x != nil {
+		return x.MayDecline
+	}
+	return false
+}
+
+type RebuildFragmentsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The receiver is busy and has done nothing.
+	IsDeclined    bool `protobuf:"varint,40,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebuildFragmentsResponse) Reset() {
+	*x = RebuildFragmentsResponse{}
+	mi := &file_storage_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebuildFragmentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebuildFragmentsResponse) ProtoMessage() {}
+
+func (x *RebuildFragmentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebuildFragmentsResponse.ProtoReflect.Descriptor instead.
+func (*RebuildFragmentsResponse) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RebuildFragmentsResponse) GetIsDeclined() bool {
+	if x != nil {
+		return x.IsDeclined
+	}
+	return false
+}
+
 // CopyFragmentsRequest makes the receiver stage copies of fragments on one of its disks, in one sequential write.
 // It checks them against their stripes' checksums. Together they have at most MaxCopyBytes.
 type CopyFragmentsRequest struct {
@@ -522,7 +576,7 @@ type CopyFragmentsRequest struct {
 
 func (x *CopyFragmentsRequest) Reset() {
 	*x = CopyFragmentsRequest{}
-	mi := &file_storage_proto_msgTypes[7]
+	mi := &file_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +588,7 @@ func (x *CopyFragmentsRequest) String() string {
 func (*CopyFragmentsRequest) ProtoMessage() {}
 
 func (x *CopyFragmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[7]
+	mi := &file_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +601,7 @@ func (x *CopyFragmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyFragmentsRequest.ProtoReflect.Descriptor instead.
 func (*CopyFragmentsRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{7}
+	return file_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CopyFragmentsRequest) GetDiskId() uint32 {
@@ -576,7 +630,7 @@ type FragmentCopy struct {
 
 func (x *FragmentCopy) Reset() {
 	*x = FragmentCopy{}
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +642,7 @@ func (x *FragmentCopy) String() string {
 func (*FragmentCopy) ProtoMessage() {}
 
 func (x *FragmentCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +655,7 @@ func (x *FragmentCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentCopy.ProtoReflect.Descriptor instead.
 func (*FragmentCopy) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{8}
+	return file_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FragmentCopy) GetStripe() *Stripe {
@@ -635,7 +689,7 @@ type CopyFragmentsResponse struct {
 
 func (x *CopyFragmentsResponse) Reset() {
 	*x = CopyFragmentsResponse{}
-	mi := &file_storage_proto_msgTypes[9]
+	mi := &file_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +701,7 @@ func (x *CopyFragmentsResponse) String() string {
 func (*CopyFragmentsResponse) ProtoMessage() {}
 
 func (x *CopyFragmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[9]
+	mi := &file_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +714,7 @@ func (x *CopyFragmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyFragmentsResponse.ProtoReflect.Descriptor instead.
 func (*CopyFragmentsResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{9}
+	return file_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CopyFragmentsResponse) GetIsStaged() []bool {
@@ -681,7 +735,7 @@ type CountOrphansRequest struct {
 
 func (x *CountOrphansRequest) Reset() {
 	*x = CountOrphansRequest{}
-	mi := &file_storage_proto_msgTypes[10]
+	mi := &file_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +747,7 @@ func (x *CountOrphansRequest) String() string {
 func (*CountOrphansRequest) ProtoMessage() {}
 
 func (x *CountOrphansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[10]
+	mi := &file_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +760,7 @@ func (x *CountOrphansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountOrphansRequest.ProtoReflect.Descriptor instead.
 func (*CountOrphansRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{10}
+	return file_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CountOrphansRequest) GetDiskId() uint32 {
@@ -736,7 +790,7 @@ type CountOrphansResponse struct {
 
 func (x *CountOrphansResponse) Reset() {
 	*x = CountOrphansResponse{}
-	mi := &file_storage_proto_msgTypes[11]
+	mi := &file_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +802,7 @@ func (x *CountOrphansResponse) String() string {
 func (*CountOrphansResponse) ProtoMessage() {}
 
 func (x *CountOrphansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[11]
+	mi := &file_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +815,7 @@ func (x *CountOrphansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountOrphansResponse.ProtoReflect.Descriptor instead.
 func (*CountOrphansResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{11}
+	return file_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CountOrphansResponse) GetFragmentCount() uint64 {
@@ -798,7 +852,7 @@ type ListFragmentsRequest struct {
 
 func (x *ListFragmentsRequest) Reset() {
 	*x = ListFragmentsRequest{}
-	mi := &file_storage_proto_msgTypes[12]
+	mi := &file_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +864,7 @@ func (x *ListFragmentsRequest) String() string {
 func (*ListFragmentsRequest) ProtoMessage() {}
 
 func (x *ListFragmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[12]
+	mi := &file_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +877,7 @@ func (x *ListFragmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFragmentsRequest.ProtoReflect.Descriptor instead.
 func (*ListFragmentsRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{12}
+	return file_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListFragmentsRequest) GetDiskId() uint32 {
@@ -860,7 +914,7 @@ type ListFragmentsResponse struct {
 
 func (x *ListFragmentsResponse) Reset() {
 	*x = ListFragmentsResponse{}
-	mi := &file_storage_proto_msgTypes[13]
+	mi := &file_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +926,7 @@ func (x *ListFragmentsResponse) String() string {
 func (*ListFragmentsResponse) ProtoMessage() {}
 
 func (x *ListFragmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[13]
+	mi := &file_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +939,7 @@ func (x *ListFragmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFragmentsResponse.ProtoReflect.Descriptor instead.
 func (*ListFragmentsResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{13}
+	return file_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListFragmentsResponse) GetFragmentIds() []byte {
@@ -950,13 +1004,18 @@ const file_storage_proto_rawDesc = "" +
 	"\vverify_data\x18\x03 \x01(\bR\n" +
 	"verifyData\"6\n" +
 	"\x16CheckFragmentsResponse\x12\x1c\n" +
-	"\tchecksums\x18\x01 \x03(\x06R\tchecksums\"\xa7\x01\n" +
+	"\tchecksums\x18\x01 \x03(\x06R\tchecksums\"\xc8\x01\n" +
 	"\x17RebuildFragmentsRequest\x12'\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x02 \x01(\fR\tattemptId\x12)\n" +
 	"\x10fragment_indexes\x18\x03 \x03(\rR\x0ffragmentIndexes\x12\x19\n" +
-	"\bdisk_ids\x18\x04 \x03(\rR\adiskIds\"^\n" +
+	"\bdisk_ids\x18\x04 \x03(\rR\adiskIds\x12\x1f\n" +
+	"\vmay_decline\x18( \x01(\bR\n" +
+	"mayDecline\";\n" +
+	"\x18RebuildFragmentsResponse\x12\x1f\n" +
+	"\vis_declined\x18( \x01(\bR\n" +
+	"isDeclined\"^\n" +
 	"\x14CopyFragmentsRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12-\n" +
 	"\x06copies\x18\x02 \x03(\v2\x15.cpstore.FragmentCopyR\x06copies\"}\n" +
@@ -995,28 +1054,29 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_storage_proto_goTypes = []any{
-	(*WriteFragmentRequest)(nil),    // 0: cpstore.WriteFragmentRequest
-	(*ReadFragmentRequest)(nil),     // 1: cpstore.ReadFragmentRequest
-	(*ReadFragmentResponse)(nil),    // 2: cpstore.ReadFragmentResponse
-	(*DeleteFragmentsRequest)(nil),  // 3: cpstore.DeleteFragmentsRequest
-	(*CheckFragmentsRequest)(nil),   // 4: cpstore.CheckFragmentsRequest
-	(*CheckFragmentsResponse)(nil),  // 5: cpstore.CheckFragmentsResponse
-	(*RebuildFragmentsRequest)(nil), // 6: cpstore.RebuildFragmentsRequest
-	(*CopyFragmentsRequest)(nil),    // 7: cpstore.CopyFragmentsRequest
-	(*FragmentCopy)(nil),            // 8: cpstore.FragmentCopy
-	(*CopyFragmentsResponse)(nil),   // 9: cpstore.CopyFragmentsResponse
-	(*CountOrphansRequest)(nil),     // 10: cpstore.CountOrphansRequest
-	(*CountOrphansResponse)(nil),    // 11: cpstore.CountOrphansResponse
-	(*ListFragmentsRequest)(nil),    // 12: cpstore.ListFragmentsRequest
-	(*ListFragmentsResponse)(nil),   // 13: cpstore.ListFragmentsResponse
-	(*Stripe)(nil),                  // 14: cpstore.Stripe
+	(*WriteFragmentRequest)(nil),     // 0: cpstore.WriteFragmentRequest
+	(*ReadFragmentRequest)(nil),      // 1: cpstore.ReadFragmentRequest
+	(*ReadFragmentResponse)(nil),     // 2: cpstore.ReadFragmentResponse
+	(*DeleteFragmentsRequest)(nil),   // 3: cpstore.DeleteFragmentsRequest
+	(*CheckFragmentsRequest)(nil),    // 4: cpstore.CheckFragmentsRequest
+	(*CheckFragmentsResponse)(nil),   // 5: cpstore.CheckFragmentsResponse
+	(*RebuildFragmentsRequest)(nil),  // 6: cpstore.RebuildFragmentsRequest
+	(*RebuildFragmentsResponse)(nil), // 7: cpstore.RebuildFragmentsResponse
+	(*CopyFragmentsRequest)(nil),     // 8: cpstore.CopyFragmentsRequest
+	(*FragmentCopy)(nil),             // 9: cpstore.FragmentCopy
+	(*CopyFragmentsResponse)(nil),    // 10: cpstore.CopyFragmentsResponse
+	(*CountOrphansRequest)(nil),      // 11: cpstore.CountOrphansRequest
+	(*CountOrphansResponse)(nil),     // 12: cpstore.CountOrphansResponse
+	(*ListFragmentsRequest)(nil),     // 13: cpstore.ListFragmentsRequest
+	(*ListFragmentsResponse)(nil),    // 14: cpstore.ListFragmentsResponse
+	(*Stripe)(nil),                   // 15: cpstore.Stripe
 }
 var file_storage_proto_depIdxs = []int32{
-	14, // 0: cpstore.RebuildFragmentsRequest.stripe:type_name -> cpstore.Stripe
-	8,  // 1: cpstore.CopyFragmentsRequest.copies:type_name -> cpstore.FragmentCopy
-	14, // 2: cpstore.FragmentCopy.stripe:type_name -> cpstore.Stripe
+	15, // 0: cpstore.RebuildFragmentsRequest.stripe:type_name -> cpstore.Stripe
+	9,  // 1: cpstore.CopyFragmentsRequest.copies:type_name -> cpstore.FragmentCopy
+	15, // 2: cpstore.FragmentCopy.stripe:type_name -> cpstore.Stripe
 	3,  // [3:3] is the sub-list for method output_type
 	3,  // [3:3] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
@@ -1036,7 +1096,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -112,6 +112,9 @@ func (a *adoption) copyCandidate(candidate movedFragment) error {
 	plan := &protocol.ReplaceFragments{
 		Expected: a.stripe, FragmentIndexes: []uint32{uint32(candidate.id.Index())}, DiskIds: []uint32{diskID},
 	}
-	err := a.moveFragments(plan, a.buildSourceStripe(candidate), purposeAdoption)
+	m := &move{leader: a.leader, plan: plan, source: a.buildSourceStripe(candidate), purpose: purposeAdoption}
+	m.acquireTarget()
+	defer m.releaseTarget()
+	err := m.moveFragments()
 	return errors.Join(err, a.reloadStripe())
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/placement"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/shard"
 )
 
@@ -202,19 +201,18 @@ type rebuildGroup struct {
 func (g *rebuildGroup) startRebuild(
 	ctx context.Context, plan *protocol.ReplaceFragments, priority int, onSuccess func(),
 ) error {
-	l := g.leader
-	address := l.topology.Load().getAddress(plan.DiskIds[0])
-	l.rebuildLoad.addCount(address, 1)
+	m := &move{leader: g.leader, plan: plan, source: plan.Expected, purpose: g.purpose}
+	m.acquireTarget()
 	err := g.startTask(ctx, priority, func() error {
-		defer l.rebuildLoad.addCount(address, -1)
-		err := l.moveFragments(plan, plan.Expected, g.purpose)
+		defer m.releaseTarget()
+		err := m.moveFragments()
 		if err == nil && onSuccess != nil {
 			onSuccess()
 		}
 		return err
 	})
 	if err != nil {
-		l.rebuildLoad.addCount(address, -1)
+		m.releaseTarget()
 	}
 	return err
 }
@@ -247,40 +245,6 @@ func (g *rebuildGroup) waitForRebuilds() int {
 		g.leader.logger.Warn("rebuilds failed and will be retried", "purpose", g.purpose, "count", failedCount, "last_error", *g.lastError.Load())
 	}
 	return int(g.succeededCount.Load())
-}
-
-// moveFragments has the first target's server stage new copies of fragments of source, and commits them.
-// It does nothing if the stripe has changed. Copies that are not committed are collected like any others.
-func (l *leader) moveFragments(plan *protocol.ReplaceFragments, source *protocol.Stripe, purpose string) error {
-	stripe := plan.Expected
-	if present, err := l.findStripe(stripe); present == nil || !shard.HasSameLocations(present, stripe) {
-		return err
-	}
-	plan.AttemptId = l.newReplacementAttemptID(stripe)
-	ctx, cancel := context.WithTimeout(l.ctx, rebuildTimeout)
-	defer cancel()
-	_, err := l.options.Router.Pool().Call(ctx, l.topology.Load().getAddress(plan.DiskIds[0]), rpc.Request{
-		Method: protocol.Method_REBUILD_FRAGMENTS,
-		Message: &protocol.RebuildFragmentsRequest{
-			Stripe: source, AttemptId: plan.AttemptId, FragmentIndexes: plan.FragmentIndexes, DiskIds: plan.DiskIds,
-		},
-	})
-	if err != nil {
-		return err
-	}
-	err = l.commitPlan(plan)
-	if err != nil {
-		return err
-	}
-	fragmentCount := len(plan.DiskIds)
-	l.countMove(plan, purpose)
-	if purpose == purposeRepair {
-		l.updateReport(func(report *protocol.RepairReport) {
-			report.RepairedFragmentCount += uint64(fragmentCount)
-			report.RepairedBytes += uint64(fragmentCount * stripe.FragmentSize())
-		})
-	}
-	return nil
 }
 
 func (l *leader) newReplacementAttemptID(stripe *protocol.Stripe) []byte {

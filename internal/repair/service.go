@@ -89,12 +89,11 @@ func Start(options Options) *Service {
 	rpc.Handle(options.Server, protocol.Method_COMPARE_DIGESTS, rpc.AccessNode, s.handleCompareDigests)
 	loops := []func(){
 		s.runSupervisor, s.runReports, s.runIndexer, s.runIndexCompactor,
-		s.runContinuousAudit, s.runRebalancer,
+		s.runContinuousAudit, s.runRebalancer, s.runDemoter,
 	}
 	for _, run := range loops {
 		s.workers.Go(run)
 	}
-	s.workers.Go(s.runDemoter)
 	return s
 }
 

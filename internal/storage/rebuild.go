@@ -2,12 +2,14 @@ package storage
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -22,6 +24,9 @@ const (
 	rebuildTimeout = time.Minute
 	// minRebuildCostBytes is charged for a smaller fragment, whose cost is its messages, its sync and its log entry.
 	minRebuildCostBytes = 128 << 10
+	// A server is busy if a rebuild would wait this long for repair_bytes_per_second, or this many are unfinished.
+	busyRebuildDelay = 500 * time.Millisecond
+	busyRebuildCount = 2 * maxActiveRebuildCount
 )
 
 // rebuilder serves REBUILD_FRAGMENTS. Its rate limit counts the bytes that it stages.
@@ -30,6 +35,10 @@ type rebuilder struct {
 	transfer *stripeio.Transfer
 	queue    *admission.Queue
 	limiter  *rate.Limiter
+
+	mutex sync.Mutex
+	// unfinishedCount counts the admitted rebuilds. Guarded by mutex, which also orders the reservations in limiter.
+	unfinishedCount int
 }
 
 func newRebuilder(router *routing.Router) *rebuilder {
@@ -57,24 +66,64 @@ func (r *rebuilder) rebuildFragments(
 	}
 	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
 	defer cancel()
+	view, err := r.router.WaitForView(ctx, 1)
+	if err != nil {
+		return nil, err
+	}
+	r.limiter.SetLimit(rate.Limit(view.Settings().RepairBytesPerSecond))
+	delay, err := r.admitRebuild(request)
+	if (err != nil) && request.MayDecline {
+		return &protocol.RebuildFragmentsResponse{IsDeclined: true}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer r.finishRebuild()
+	err = async.Sleep(ctx, delay)
+	if err != nil {
+		return nil, protocol.Errorf(protocol.Code_OVERLOADED, "rebuild exceeds repair_rate: %v", err)
+	}
 	return nil, r.queue.RunRequest(ctx, call, func(*admission.Slot) error { return r.rebuild(ctx, request) })
 }
 
-func (r *rebuilder) rebuild(ctx context.Context, request *protocol.RebuildFragmentsRequest) error {
-	view, err := r.router.WaitForView(ctx, 1)
-	if err != nil {
-		return err
+// admitRebuild reserves the bytes of request in the rate limit, and returns the delay until they are available.
+func (r *rebuilder) admitRebuild(request *protocol.RebuildFragmentsRequest) (delay time.Duration, _ error) {
+	maxDelay := rebuildTimeout
+	maxCount := maxActiveRebuildCount + maxQueuedRebuildCount
+	if request.MayDecline {
+		maxDelay = busyRebuildDelay
+		maxCount = busyRebuildCount
 	}
-	r.limiter.SetLimit(rate.Limit(view.Settings().RepairBytesPerSecond))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	costBytes := max(request.Stripe.FragmentSize(), minRebuildCostBytes)
+	// Only the first fragment counts, since several can exceed the burst of an idle server.
+	delaySeconds := (float64(costBytes) - r.limiter.Tokens()) / float64(r.limiter.Limit())
+	if (delaySeconds > maxDelay.Seconds()) || (r.unfinishedCount >= maxCount) {
+		return 0, protocol.Errorf(protocol.Code_OVERLOADED,
+			"%d rebuilds are unfinished and repair_rate delays the next by %.1f s; the limits are %d and %s",
+			r.unfinishedCount, max(delaySeconds, 0), maxCount, maxDelay)
+	}
+	r.unfinishedCount++
+	for range request.DiskIds {
+		delay = r.limiter.ReserveN(time.Now(), costBytes).Delay()
+	}
+	return delay, nil
+}
+
+func (r *rebuilder) finishRebuild() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.unfinishedCount--
+}
+
+func (r *rebuilder) rebuild(ctx context.Context, request *protocol.RebuildFragmentsRequest) error {
+	view := r.router.View()
 	indexes, addresses := make([]int, len(request.DiskIds)), make([]string, len(request.DiskIds))
 	for i, diskID := range request.DiskIds {
 		if view.Disk(diskID) == nil {
 			return protocol.Errorf(protocol.Code_STALE_MAP, "disk %d is not in the map at epoch %d", diskID, view.Epoch())
 		}
 		indexes[i], addresses[i] = int(request.FragmentIndexes[i]), view.NodeByDisk(diskID).GetAddress()
-		if err := r.limiter.WaitN(ctx, max(request.Stripe.FragmentSize(), minRebuildCostBytes)); err != nil {
-			return protocol.Errorf(protocol.Code_OVERLOADED, "rebuild exceeds repair_rate: %v", err)
-		}
 	}
 	fragments, err := r.transfer.ReadFragments(ctx, request.Stripe, indexes)
 	if err != nil {
