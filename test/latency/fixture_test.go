@@ -101,9 +101,9 @@ func (c *cluster) measure(inject func(), flags ...string) bench.Result {
 // runLoad runs `peak`, unless flags name another workload. It calls inject, which may be nil, when the warmup begins.
 // No operation may fail.
 func (c *cluster) runLoad(inject func(), flags ...string) bench.Result {
-	arguments := []string{
-		"bench", "--json", "--timeline", "--keep", "--workload=peak",
-		"--warmup", warmup.String(), "--duration", duration.String(),
+	arguments := []string{"bench", "--json", "--timeline", "--keep", "--workload=peak", "--warmup", warmup.String()}
+	if !slices.Contains(flags, "--schedule") {
+		arguments = append(arguments, "--duration", duration.String())
 	}
 	if *usesS3 {
 		arguments = append(arguments, "--s3-endpoints", strings.Join(c.S3Endpoints, ","))
