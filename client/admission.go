@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/buffer"
@@ -44,24 +45,32 @@ func endStep(step admission.Step, byteCount int, err error) {
 	}
 }
 
+// lookupResult is the answer to a lookup.
+type lookupResult struct {
+	*protocol.LookupResponse
+	// requestedAt precedes the request, so the read lease lasts at least from then. It excludes the wait for admission.
+	requestedAt time.Time
+}
+
 // admitAndLookUp is lookUpKey as the first step of an operation. A long-poll needs no admission.
 func (c *Client) admitAndLookUp(
 	ctx context.Context, t target, request *protocol.LookupRequest, onProvisional func(message []byte),
-) (*protocol.LookupResponse, error) {
-	if request.WaitMs > 0 {
-		return c.lookUpKey(ctx, t, request, onProvisional)
-	}
+) (result lookupResult, err error) {
 	plan := admission.MetadataOnly
 	if request.Length > 0 {
 		plan = admission.MetadataThenStorage
 	}
-	step, err := c.admitOperation(ctx, t, plan)
-	if err != nil {
-		return nil, err
+	var step admission.Step
+	if request.WaitMs == 0 {
+		step, err = c.admitOperation(ctx, t, plan)
 	}
-	response, err := c.lookUpKey(ctx, t, request, onProvisional)
+	if err != nil {
+		return lookupResult{}, err
+	}
+	result.requestedAt = time.Now()
+	result.LookupResponse, err = c.lookUpKey(ctx, t, request, onProvisional)
 	endStep(step, 0, err)
-	return response, err
+	return result, err
 }
 
 // admitAndStage is stageStripe as the first step of an operation.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -103,7 +102,6 @@ func (c *Client) openReader(
 		fetch.end = int64(request.Offset + request.Length)
 		onProvisional = fetch.start
 	}
-	requestedAt := time.Now()
 	info, response, err := c.lookUpInfo(ctx, t, request, onProvisional)
 	if err != nil {
 		return nil, err
@@ -124,7 +122,7 @@ func (c *Client) openReader(
 	if r.isInline {
 		err = verifyInlineData(info, r.inlineData)
 	} else {
-		err = r.locations.addWindow(window{response.Stripes, requestedAt})
+		err = r.locations.addWindow(window{response.Stripes, response.requestedAt})
 	}
 	if err != nil {
 		return nil, err

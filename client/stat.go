@@ -35,13 +35,13 @@ func (c *Client) lookUpKey(
 // lookUpInfo is lookUpKey with a decoded description. Unlike a lease renewal, it is a step of a read session.
 func (c *Client) lookUpInfo(
 	ctx context.Context, t target, request *protocol.LookupRequest, onProvisional func(message []byte),
-) (ObjectInfo, *protocol.LookupResponse, error) {
+) (ObjectInfo, lookupResult, error) {
 	access := readsession.GetAccess(ctx)
 	request.ReaderId = access.ReaderID
 	request.ReadStep = access.Step
 	response, err := c.admitAndLookUp(ctx, t, request, onProvisional)
 	if err != nil {
-		return ObjectInfo{}, nil, err
+		return ObjectInfo{}, lookupResult{}, err
 	}
 	info, err := newObjectInfo(t.bucket, t.key, response.Object)
 	if err == nil {
