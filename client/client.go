@@ -85,7 +85,7 @@ func New(config Config, options ...Option) (*Client, error) {
 	c.wallClock = c.router.ReadTime
 	c.transfer = stripeio.New(c.router)
 	c.transfer.Timeout = c.timeout
-	c.limiter = admission.NewLimiter(c.router.Pool().GetShare, c.timeout)
+	c.limiter = admission.NewLimiter(c.router.Pool(), c.timeout)
 	return c, nil
 }
 

@@ -34,9 +34,16 @@ type fixture struct {
 }
 
 func runInCluster(t *testing.T, test func(t *testing.T, f *fixture)) {
+	runInConfiguredCluster(t, func(*simcluster.Options) {}, test)
+}
+
+func runInConfiguredCluster(t *testing.T, configure func(*simcluster.Options), test func(t *testing.T, f *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := simcluster.Start(t, func(options *simcluster.Options) { options.Settings.ShardCount = 3 })
+		cluster := simcluster.Start(t, func(options *simcluster.Options) {
+			options.Settings.ShardCount = 3
+			configure(options)
+		})
 		f := &fixture{Cluster: cluster, t: t, ctx: t.Context(), store: cluster.NewClient("client")}
 		require.NoError(t, f.store.CreateBucket(f.ctx, bucket, client.BucketOptions{}))
 		test(t, f)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"testing"
@@ -11,9 +12,13 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testutil"
 )
 
 // stagedSize is just above the inline limit, so that a put stages three fragments.
@@ -119,5 +124,53 @@ func TestFailoverUnderOpenLoopFailsNoOperation(t *testing.T) {
 			require.NoError(t, result.err)
 			require.Less(t, result.endOffset-result.startOffset, time.Second)
 		}
+	})
+}
+
+func TestStallBelowCapacityFailsNoOperation(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.limitPutRate(240)
+		time.AfterFunc(5*time.Second, func() { f.limitPutRate(40) })
+		time.AfterFunc(8*time.Second, func() { f.limitPutRate(240) })
+		var maxLatency time.Duration
+		for _, result := range f.runOpenLoop(slices.Repeat([]int{120}, 10)...) {
+			require.NoError(t, result.err)
+			maxLatency = max(maxLatency, result.endOffset-result.startOffset)
+		}
+		require.Greater(t, maxLatency, time.Second)
+	})
+}
+
+func (f *fixture) countLookups() (lookupCount int) {
+	for _, node := range f.ListNodes(config.RoleMetadata) {
+		lookupCount += int(testutil.ReadMetric(f.t, node.GetRunning().Metrics(), "cpstore_metadata_lookup_seconds"))
+	}
+	return lookupCount
+}
+
+func TestWaitForAdmissionCausesNoLeaseRenewal(t *testing.T) {
+	const lease, getCount = 6 * time.Second, 400
+	configure := func(options *simcluster.Options) { options.Settings.ReadLease.Duration = lease }
+	runInConfiguredCluster(t, configure, func(t *testing.T, f *fixture) {
+		f.putData("key", make([]byte, stagedSize))
+		f.Network.SetBandwidth(f.getShardLeader("key").Config.Name, "client", 4000)
+		initialLookupCount := f.countLookups()
+		startTime := time.Now()
+		var gets errgroup.Group
+		for range getCount {
+			gets.Go(func() error {
+				reader, err := f.store.Get(admission.WithClosedLoop(f.ctx), bucket, "key", client.GetOptions{})
+				if err != nil {
+					return err
+				}
+				defer reader.Close()
+				_, err = reader.WriteTo(io.Discard)
+				return err
+			})
+			time.Sleep(lease / getCount)
+		}
+		require.NoError(t, gets.Wait())
+		require.Greater(t, time.Since(startTime), 2*lease, "the last get must wait for more than a lease")
+		require.Equal(t, getCount, f.countLookups()-initialLookupCount)
 	})
 }

@@ -3,7 +3,8 @@
 // The queue of an overloaded server is usually in the network or in socket buffers, where the server cannot see it,
 // and a refusal would cost as many packets as an answer. So each client has a Limiter, which infers that queue
 // from the latency of its own requests and holds back new operations.
-// The queues that a server can see are each a Queue. docs/overload.md describes the design.
+// The queues that a server can see are each a Queue. A Throttle keeps one access key from filling the others.
+// docs/overload.md describes the design.
 package admission
 
 import (
@@ -32,24 +33,35 @@ const (
 // ErrOverloaded is the refusal of a Limiter.
 var ErrOverloaded = errors.New("this client starts operations faster than the cluster completes them")
 
+// Transport is the connection pool of a client. *rpc.Pool implements it. Its methods must not block.
+type Transport interface {
+	// GetShare returns the lower bound of a window.
+	GetShare() int
+	// SetLoadClass sets the class of the client's later requests.
+	SetLoadClass(class LoadClass)
+}
+
 // Limiter holds a congestion window for each resource that one client uses. It is safe for concurrent use.
 type Limiter struct {
-	getShare func() int
-	timeout  time.Duration
+	transport Transport
+	timeout   time.Duration
+	// throttle separates the keys of WithKeyID, which servers cannot tell apart.
+	throttle Throttle
 
 	mutex   sync.Mutex
 	windows map[string]*window
 	// operationCount counts the waiting operations and the running steps.
 	operationCount int
 	backlog        backlog
+	rates          rates
 	// isSweepScheduled holds whenever an operation waits.
 	isSweepScheduled bool
 }
 
-// NewLimiter returns a Limiter whose windows shrink to no less than getShare, which must not block.
+// NewLimiter returns a Limiter without limits.
 // timeout bounds the wait of an operation whose context has no deadline.
-func NewLimiter(getShare func() int, timeout time.Duration) *Limiter {
-	return &Limiter{getShare: getShare, timeout: timeout, windows: map[string]*window{}}
+func NewLimiter(transport Transport, timeout time.Duration) *Limiter {
+	return &Limiter{transport: transport, timeout: timeout, windows: map[string]*window{}}
 }
 
 type keyIDKey struct{}
@@ -75,6 +87,9 @@ type Step struct {
 	// sampled is the one that receives the step's latency.
 	sampled   *window
 	startTime time.Time
+	// isFirst is set for the step with which an operation was admitted.
+	isFirst bool
+	ticket  Ticket
 }
 
 // Plan lists the resources of an operation, in the order of its steps.
@@ -92,8 +107,13 @@ const (
 func (l *Limiter) AdmitOperation(ctx context.Context, leaderAddress string, plan Plan) (step Step, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.operationCount++
+	keyID, hasKeyID := ctx.Value(keyIDKey{}).(string)
+	l.recordArrivalLocked(hasKeyID && l.throttle.hasSeveralKeys())
+	if hasKeyID && (leaderAddress != listingResource) {
+		step.ticket = l.passThrottleLocked(ctx, keyID, plan)
+	}
 	step.limiter = l
+	step.isFirst = true
 	if leaderAddress != "" {
 		step.metadata, err = l.acquireSlotLocked(ctx, leaderAddress)
 	}
@@ -110,6 +130,35 @@ func (l *Limiter) AdmitOperation(ctx context.Context, leaderAddress string, plan
 	}
 	step.startTime = time.Now()
 	return step, nil
+}
+
+// recordArrivalLocked counts a new operation. A client that hasSeveralKeys is an OpenLoop to the servers,
+// because they would delay its light keys too.
+func (l *Limiter) recordArrivalLocked(hasSeveralKeys bool) {
+	now := time.Now()
+	l.operationCount++
+	l.rates.updateAverages(now)
+	l.rates.arrivalCount++
+	class := l.backlog.getLoadClass()
+	if hasSeveralKeys {
+		class = OpenLoop
+	} else if l.rates.hasExcessArrivals() && l.backlog.hasMeasuredCapacity(now) {
+		class = Overloaded
+	}
+	l.transport.SetLoadClass(class)
+}
+
+// passThrottleLocked releases the mutex while it waits.
+func (l *Limiter) passThrottleLocked(ctx context.Context, keyID string, plan Plan) Ticket {
+	ticket := l.throttle.AddRequest(keyID, ResourceID(plan), l.backlog.getLoadClass())
+	if !ticket.IsQueued() {
+		return ticket
+	}
+	l.scheduleSweepLocked()
+	l.mutex.Unlock()
+	ticket.WaitForSlot(ctx)
+	l.mutex.Lock()
+	return ticket
 }
 
 // AdmitListing is AdmitOperation for one page of a listing.
@@ -155,9 +204,9 @@ func (l *Limiter) getMinLimit(resource string) int {
 	case listingResource:
 		return minListingLimit
 	case storageResource:
-		return max(l.getShare(), minStorageLimit)
+		return max(l.transport.GetShare(), minStorageLimit)
 	}
-	return l.getShare()
+	return l.transport.GetShare()
 }
 
 // acquireSlotLocked releases the mutex while it waits. After an error the window is nil.
@@ -199,10 +248,14 @@ func (s Step) RecordAnswer(byteCount int) {
 		s.ReleaseSlots()
 		return
 	}
+	s.ticket.EndRequest(true, byteCount)
 	now := time.Now()
-	latency := now.Sub(s.startTime) / time.Duration(max(byteCount/sampleBytes, 1))
+	latency := scaleLatency(now.Sub(s.startTime), byteCount)
 	s.limiter.mutex.Lock()
 	defer s.limiter.mutex.Unlock()
+	if s.isFirst {
+		s.limiter.rates.completionCount++
+	}
 	s.sampled.recordSample(s.startTime, now, latency, s.limiter.getMinLimit(s.sampled.resource))
 	s.releaseSlotsLocked()
 }
@@ -218,6 +271,7 @@ func (s Step) ReleaseSlots() {
 }
 
 func (s Step) releaseSlotsLocked() {
+	s.ticket.EndRequest(false, 0)
 	s.limiter.operationCount--
 	for _, w := range [...]*window{s.metadata, s.storage} {
 		if w != nil {
@@ -240,14 +294,14 @@ func (l *Limiter) sweepWaiters() {
 	defer l.mutex.Unlock()
 	l.isSweepScheduled = false
 	now := time.Now()
-	waiterCount := 0
-	var maxWait time.Duration
+	waiterCount, maxWait := l.throttle.measureBacklog(now)
 	for _, w := range l.windows {
 		w.expireLimit()
 		waiterCount += w.waiters.length
 		maxWait = max(maxWait, w.getMaxWait(now))
 	}
-	mustShed := l.backlog.recordState(now, l.operationCount, maxWait)
+	l.rates.updateAverages(now)
+	mustShed := l.backlog.recordState(now, l.operationCount, maxWait, &l.rates)
 	if mustShed {
 		for _, w := range l.windows {
 			w.refuseWaiters(now.Add(-maxSheddingWait))

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,10 +20,20 @@ const (
 	roundTrip      = 2 * time.Millisecond
 )
 
-// model is one server with a FIFO queue.
+type testTransport struct{ class atomic.Uint32 }
+
+func (t *testTransport) GetShare() int                { return 1 }
+func (t *testTransport) SetLoadClass(class LoadClass) { t.class.Store(uint32(class)) }
+
+// model is one server with a Throttle and, behind it, a FIFO queue.
 type model struct {
 	server     *rate.Limiter
 	operations sync.WaitGroup
+	throttle   Throttle
+	// quietLimiter has an access key of its own.
+	quietLimiter *Limiter
+	// getLatency returns the time that a request takes after the queue.
+	getLatency func() time.Duration
 
 	mutex  sync.Mutex
 	totals totals
@@ -35,7 +47,8 @@ type totals struct {
 
 func runModel(t *testing.T, test func(t *testing.T, m *model)) {
 	synctest.Test(t, func(t *testing.T) {
-		m := &model{server: rate.NewLimiter(serverCapacity, 1)}
+		m := &model{server: rate.NewLimiter(serverCapacity, 1), quietLimiter: newLimiters(1)[0]}
+		m.getLatency = func() time.Duration { return roundTrip }
 		defer m.operations.Wait()
 		test(t, m)
 	})
@@ -43,7 +56,7 @@ func runModel(t *testing.T, test func(t *testing.T, m *model)) {
 
 func newLimiters(count int) (limiters []*Limiter) {
 	for range count {
-		limiters = append(limiters, NewLimiter(func() int { return 1 }, time.Minute))
+		limiters = append(limiters, NewLimiter(&testTransport{}, time.Minute))
 	}
 	return limiters
 }
@@ -52,7 +65,11 @@ func (m *model) runOperation(ctx context.Context, limiter *Limiter) error {
 	startTime := time.Now()
 	step, err := limiter.AdmitOperation(ctx, "leader", MetadataThenStorage)
 	if err == nil {
-		time.Sleep(m.server.Reserve().Delay() + roundTrip)
+		keyID := strconv.FormatBool(limiter == m.quietLimiter)
+		ticket := m.throttle.AddRequest(keyID, 0, LoadClass(limiter.transport.(*testTransport).class.Load()))
+		ticket.WaitForSlot(ctx)
+		time.Sleep(m.server.Reserve().Delay() + m.getLatency())
+		ticket.EndRequest(true, 0)
 		step.RecordAnswer(0)
 	}
 	m.mutex.Lock()
@@ -108,6 +125,43 @@ func TestOpenLoopExcessIsRefused(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestStallBelowCapacityIsNotRefused(t *testing.T) {
+	const load = 0.8
+	for _, clientCount := range []int{1, 16} {
+		for _, pausesCaller := range []bool{false, true} {
+			runModel(t, func(t *testing.T, m *model) {
+				limiters := newLimiters(clientCount)
+				m.runOpenLoop(t.Context(), limiters, load, 10*time.Second)
+				if pausesCaller {
+					time.Sleep(time.Second)
+					m.runOpenLoop(t.Context(), limiters, 100*load, 10*time.Millisecond)
+				}
+				m.server.SetLimit(serverCapacity / 5)
+				during := m.runOpenLoop(t.Context(), limiters, load, 3*time.Second)
+				m.server.SetLimit(serverCapacity)
+				draining := m.runOpenLoop(t.Context(), limiters, load, 20*time.Second)
+				after := m.runOpenLoop(t.Context(), limiters, load, time.Second)
+				require.Greater(t, draining.maxLatency, time.Second)
+				require.Zero(t, during.refusalCount+draining.refusalCount+during.errorCount+draining.errorCount,
+					"%d clients, pausesCaller %t", clientCount, pausesCaller)
+				require.Less(t, after.maxLatency, 50*time.Millisecond)
+			})
+		}
+	}
+}
+
+func TestLastingLossOfCapacityIsRefused(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		limiters := newLimiters(1)
+		m.runOpenLoop(t.Context(), limiters, 0.8, 10*time.Second)
+		m.server.SetLimit(serverCapacity / 2)
+		m.runOpenLoop(t.Context(), limiters, 0.8, maxStallDuration+3*time.Second)
+		during := m.runOpenLoop(t.Context(), limiters, 0.8, time.Second)
+		require.Positive(t, during.refusalCount)
+		require.Less(t, during.maxLatency, 500*time.Millisecond)
+	})
 }
 
 func TestClosedLoopAndBurstAreNotRefused(t *testing.T) {

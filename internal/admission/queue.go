@@ -9,8 +9,13 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// timeSlice is how long a request keeps its slot, if it calls Slot.YieldIfDue.
-const timeSlice = 500 * time.Microsecond
+const (
+	// timeSlice is how long a request keeps its slot, if it calls Slot.YieldIfDue.
+	timeSlice = 500 * time.Microsecond
+	// slicePause follows each time slice in a contended queue. Unlike runtime.Gosched, a sleep also frees the core
+	// for the network poller, the garbage collector and other processes.
+	slicePause = time.Millisecond
+)
 
 // Caller describes the sender of a request. *rpc.Call implements it.
 type Caller interface {
@@ -29,6 +34,8 @@ type Queue struct {
 	// or if a request of its key has waited for more than MaxDelay.
 	MaxQueuedCount int
 	MaxDelay       time.Duration
+	// HasOtherLoad, if set, reports whether requests of other kinds need the processors. It must not block.
+	HasOtherLoad func() bool
 
 	mutex       sync.Mutex
 	activeCount int
@@ -115,8 +122,12 @@ func (s *Slot) YieldIfDue(ctx context.Context) error {
 	if time.Since(s.startTime) < timeSlice {
 		return nil
 	}
-	runtime.Gosched()
 	q := s.queue
+	if q.isContended() {
+		time.Sleep(slicePause)
+	} else {
+		runtime.Gosched()
+	}
 	q.mutex.Lock()
 	// The request stays ahead of its key's others, so each key has at most MaxActiveCount unfinished requests.
 	queued := q.waiters.addResumingWaiter(s.caller.KeyID())
@@ -125,4 +136,12 @@ func (s *Slot) YieldIfDue(ctx context.Context) error {
 	q.mutex.Unlock()
 	s.isHeld = false
 	return s.waitForTurn(ctx, queued)
+}
+
+// isContended reports whether the queue would keep its slots busy while other requests need the processors.
+func (q *Queue) isContended() bool {
+	q.mutex.Lock()
+	hasWaiters := q.waiters.length > 0
+	q.mutex.Unlock()
+	return hasWaiters && (q.HasOtherLoad != nil) && q.HasOtherLoad()
 }

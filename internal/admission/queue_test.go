@@ -104,3 +104,23 @@ func TestLongRequestYieldsToOtherKeysOnly(t *testing.T) {
 		require.Equal(t, "a1 b1 a1 b1 a2 a2 ", order.String())
 	})
 }
+
+func TestLongRequestPausesOnlyInContendedQueue(t *testing.T) {
+	for _, hasOtherLoad := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			queue := &Queue{MaxActiveCount: 1, MaxQueuedCount: 10, MaxDelay: time.Second}
+			queue.HasOtherLoad = func() bool { return hasOtherLoad }
+			var hasPaused []bool
+			runSlice := func(slot *Slot) error {
+				time.Sleep(timeSlice)
+				startTime := time.Now()
+				err := slot.YieldIfDue(t.Context())
+				hasPaused = append(hasPaused, time.Since(startTime) > 0)
+				return err
+			}
+			startRequest(t.Context(), queue, &testCaller{}, runSlice)
+			require.NoError(t, <-startRequest(t.Context(), queue, &testCaller{}, runSlice))
+			require.Equal(t, []bool{hasOtherLoad, false}, hasPaused)
+		})
+	}
+}

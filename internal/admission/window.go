@@ -14,11 +14,16 @@ const (
 	maxSampleFactor = 8
 	// An unlimited window gets a limit after this many consecutive slow rounds.
 	activationRoundCount = 2
-	// A limit ends when no step has been slow for expiryFactor times the latency of the latest slow step, and at
+	// A limit expires when no step has been slow for expiryFactor times the latency of the latest slow step, and at
 	// least minExpiryDelay. So a failed server, whose steps do not end, blocks no operation for long.
-	expiryFactor   = 3
-	minExpiryDelay = 500 * time.Millisecond
-	maxExpiryDelay = 2 * time.Second
+	expiryFactor     = 3
+	minExpiryDelay   = 500 * time.Millisecond
+	maxExpiryDelay   = 6 * time.Second
+	doublingInterval = 250 * time.Millisecond
+
+	maxIncreasePerAnswer = 0.5
+	// maxMetadataBaseLatency keeps a client that starts behind a long queue from taking it for the round trip.
+	maxMetadataBaseLatency = 500 * time.Millisecond
 
 	unlimited = math.MaxFloat64
 )
@@ -30,6 +35,8 @@ type window struct {
 	limit     float64
 	stepCount int
 	waiters   waiterQueue
+	// pendingIncrease is added to limit over several answers, so that it admits no burst.
+	pendingIncrease float64
 
 	// baseLatency is the lowest latency of any step. It estimates the latency without a queue.
 	baseLatency time.Duration
@@ -48,17 +55,42 @@ type round struct {
 	maxStepCount int
 }
 
+func (r *round) addSample(latency time.Duration, stepCount int) {
+	r.sampleCount++
+	r.totalLatency += latency
+	r.maxStepCount = max(r.maxStepCount, stepCount)
+}
+
+func (r *round) getMeanLatency() time.Duration { return r.totalLatency / time.Duration(r.sampleCount) }
+
+// scaleLatency makes the latency of a transfer above sampleBytes comparable to that of a smaller one.
+func scaleLatency(latency time.Duration, byteCount int) time.Duration {
+	return latency / time.Duration(max(byteCount/sampleBytes, 1))
+}
+
 func newWindow(resource string) *window {
-	return &window{resource: resource, limit: unlimited, baseLatency: math.MaxInt64}
+	w := &window{resource: resource, limit: unlimited, baseLatency: maxMetadataBaseLatency}
+	if (resource == storageResource) || (resource == listingResource) {
+		w.baseLatency = math.MaxInt64
+	}
+	return w
 }
 
 func (w *window) hasFreeSlot() bool { return float64(w.stepCount+1) <= w.limit }
 
+// expireLimit ends an expired limit. While operations wait, it doubles the limit instead: the silence may be that
+// of a long queue, which a whole backlog would make longer.
 func (w *window) expireLimit() {
-	if (w.limit != unlimited) && (time.Until(w.expiryTime) < 0) {
-		w.limit = unlimited
-		w.admitWaiters()
+	if (w.limit == unlimited) || (time.Until(w.expiryTime) >= 0) {
+		return
 	}
+	if w.waiters.length == 0 {
+		w.limit = unlimited
+		return
+	}
+	w.limit *= 2
+	w.expiryTime = time.Now().Add(doublingInterval)
+	w.admitWaiters()
 }
 
 // recordSample takes the latency of a step that stepCount still includes.
@@ -68,16 +100,21 @@ func (w *window) recordSample(startTime, now time.Time, latency time.Duration, m
 	if latency > targetLatency {
 		w.expiryTime = now.Add(min(max(expiryFactor*now.Sub(startTime), minExpiryDelay), maxExpiryDelay))
 	}
+	if (w.waiters.length > 0) && (w.expiryTime.Sub(now) < minExpiryDelay) {
+		// The server answers, so the backlog drains through the window instead of starting at once.
+		w.expiryTime = now.Add(minExpiryDelay)
+	}
 	if startTime.Before(w.decreaseTime) {
 		return
 	}
-	w.round.sampleCount++
-	w.round.totalLatency += min(latency, maxSampleFactor*targetLatency)
-	w.round.maxStepCount = max(w.round.maxStepCount, w.stepCount)
+	increase := min(w.pendingIncrease, maxIncreasePerAnswer)
+	w.limit += increase
+	w.pendingIncrease -= increase
+	w.round.addSample(min(latency, maxSampleFactor*targetLatency), w.stepCount)
 	if now.Sub(w.round.startTime) < roundDuration {
 		return
 	}
-	latencyRatio := float64(w.round.totalLatency) / float64(w.round.sampleCount) / float64(targetLatency)
+	latencyRatio := float64(w.round.getMeanLatency()) / float64(targetLatency)
 	if latencyRatio > 1 {
 		w.decreaseLimit(now, latencyRatio, minLimit)
 	} else {
@@ -86,22 +123,28 @@ func (w *window) recordSample(startTime, now time.Time, latency time.Duration, m
 	w.round = round{startTime: now}
 }
 
-// decreaseLimit scales the limit toward the target latency, by a factor between 0.5 and 0.9.
+// getDecreaseFactor scales a limit toward its target, which the latency exceeds by latencyRatio.
+func getDecreaseFactor(latencyRatio float64) float64 { return min(max(1/latencyRatio, 0.5), 0.9) }
+
 func (w *window) decreaseLimit(now time.Time, latencyRatio float64, minLimit int) {
 	w.slowRoundCount++
 	if (w.limit == unlimited) && (w.slowRoundCount < activationRoundCount) {
 		return
 	}
-	factor := min(max(1/latencyRatio, 0.5), 0.9)
+	factor := getDecreaseFactor(latencyRatio)
 	w.limit = max(factor*min(w.limit, float64(w.round.maxStepCount)), float64(minLimit))
+	w.pendingIncrease = 0
 	w.decreaseTime = now
 }
+
+// getIncrease returns up to half of limit, for a latency at latencyRatio of its target.
+func getIncrease(limit, latencyRatio float64) float64 { return limit * (1 - latencyRatio) / 2 }
 
 // increaseLimit adds a constant, which makes the windows of all clients converge, and up to half of the limit.
 func (w *window) increaseLimit(latencyRatio float64) {
 	w.slowRoundCount = 0
 	if w.limit != unlimited {
-		w.limit += 0.5 + w.limit*(1-latencyRatio)/2
+		w.pendingIncrease = 0.5 + getIncrease(w.limit, latencyRatio)
 	}
 }
 

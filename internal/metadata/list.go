@@ -5,10 +5,8 @@ import (
 	"cmp"
 	"container/heap"
 	"context"
-	"runtime"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
@@ -19,18 +17,6 @@ import (
 
 // maxListResponseBytes exceeds MaxListEntries entries with the longest key and ETag.
 const maxListResponseBytes = 2 << 20
-
-// newListingQueue leaves half of the processors to Raft, commits and lookups. One page
-// with a delimiter can take a seek for each of 1,000 prefixes in each shard.
-func newListingQueue() *admission.Queue {
-	return &admission.Queue{
-		Description: "listings", MaxActiveCount: max(processorCount/2, 1),
-		MaxQueuedCount: 4096, MaxDelay: 5 * time.Second,
-	}
-}
-
-// processorCount is read before parallelism.Adjust can lower GOMAXPROCS.
-var processorCount = runtime.GOMAXPROCS(0)
 
 // beginListing checks a listing request and confirms its shards. It may reorder shardIDs.
 func (s *Server) beginListing(ctx context.Context, call *rpc.Call, bucketID uint32, shardIDs []uint32, limit uint32, keyFieldSizes ...int) ([]shardRead, []*protocol.Redirect, error) {

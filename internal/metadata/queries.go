@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -58,7 +59,9 @@ func (s *Server) handleListParts(ctx context.Context, call *rpc.Call, request *p
 	})
 }
 
-func (s *Server) handleGetVerdicts(ctx context.Context, _ *rpc.Call, request *protocol.GetVerdictsRequest) (rpc.Message, error) {
+func (s *Server) handleGetVerdicts(
+	ctx context.Context, call *rpc.Call, request *protocol.GetVerdictsRequest,
+) (rpc.Message, error) {
 	if count := len(request.FragmentIds) / protocol.FragmentIDSize; count > protocol.MaxBatchFragments {
 		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "request names %d fragments, the limit is %d", count, protocol.MaxBatchFragments)
 	}
@@ -80,24 +83,40 @@ func (s *Server) handleGetVerdicts(ctx context.Context, _ *rpc.Call, request *pr
 		return nil, err
 	}
 	response := &protocol.GetVerdictsResponse{Verdicts: make([]byte, len(fragmentIDs)), Redirects: redirects}
-	var shardFragmentIDs []protocol.FragmentID
-	for _, read := range reads {
-		indexes := indexesByShard[read.shard.id]
-		shardFragmentIDs = shardFragmentIDs[:0]
-		for _, index := range indexes {
-			shardFragmentIDs = append(shardFragmentIDs, fragmentIDs[index])
-		}
-		verdicts, err := read.machine.GetVerdicts(s.host.DB(), request.DiskId, shardFragmentIDs)
-		if err := read.checkResult(err); err != nil {
-			return nil, err
-		}
-		isHeld := s.options.Router.View().Group(read.shard.id).HasUnconfirmedRecovery()
-		for position, verdict := range verdicts {
-			if isHeld && verdict != protocol.Verdict_VERDICT_KEEP {
-				verdict = protocol.Verdict_VERDICT_HELD
+	err = s.verdicts.RunRequest(ctx, call, func(slot *admission.Slot) error {
+		for _, read := range reads {
+			err := slot.YieldIfDue(ctx)
+			if err == nil {
+				err = s.readVerdicts(read, request.DiskId, fragmentIDs, indexesByShard[read.shard.id], response.Verdicts)
 			}
-			response.Verdicts[indexes[position]] = byte(verdict)
+			if err != nil {
+				return err
+			}
 		}
+		return nil
+	})
+	return response, err
+}
+
+// readVerdicts sets results[index] to the verdict on fragmentIDs[index], for the indexes of one shard.
+func (s *Server) readVerdicts(
+	read shardRead, diskID uint32, fragmentIDs []protocol.FragmentID, indexes []int, results []byte,
+) error {
+	shardFragmentIDs := make([]protocol.FragmentID, len(indexes))
+	for position, index := range indexes {
+		shardFragmentIDs[position] = fragmentIDs[index]
 	}
-	return response, nil
+	verdicts, err := read.machine.GetVerdicts(s.host.DB(), diskID, shardFragmentIDs)
+	err = read.checkResult(err)
+	if err != nil {
+		return err
+	}
+	isHeld := s.options.Router.View().Group(read.shard.id).HasUnconfirmedRecovery()
+	for position, verdict := range verdicts {
+		if isHeld && (verdict != protocol.Verdict_VERDICT_KEEP) {
+			verdict = protocol.Verdict_VERDICT_HELD
+		}
+		results[indexes[position]] = byte(verdict)
+	}
+	return nil
 }

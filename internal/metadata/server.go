@@ -69,7 +69,7 @@ type Server struct {
 	metrics metrics
 	repair  *repair.Service
 	// listings bounds the listings that run at a time.
-	listings *admission.Queue
+	listings, verdicts *admission.Queue
 
 	announcer     announcer
 	isServing     atomic.Bool
@@ -152,7 +152,8 @@ func (s *Server) run() error {
 		return err
 	}
 	s.host = host
-	s.listings = newListingQueue()
+	s.listings = newScanQueue("listings", s.options.Server)
+	s.verdicts = newScanQueue("verdict requests", s.options.Server)
 	for shardID := range s.options.Router.View().Settings().ShardCount {
 		s.shards = append(s.shards, s.getShardState(shardID))
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/buffer"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -45,6 +46,7 @@ type messagePointer[T any] interface {
 // A method may be registered, or replaced, while the server is serving.
 func HandleAsync[T any, Pointer messagePointer[T]](s *Server, method protocol.Method, access Access, handle func(call *Call, request *T)) {
 	s.handlers[method].Store(&handler{access: access, dispatch: func(call *Call, message []byte) {
+		call.method = method
 		request := new(T)
 		if err := call.decodeRequest(Pointer(request), message); err != nil {
 			call.Fail(protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "malformed %s request: %v", method, err))
@@ -98,7 +100,9 @@ type Call struct {
 	// deadline is zero if the caller sent no timeout.
 	deadline time.Time
 	// share is sent in the method field of the answer.
-	share uint16
+	share  uint16
+	method protocol.Method
+	ticket admission.Ticket
 }
 
 func (c *Call) decodeRequest(request Message, encoded []byte) error {
@@ -161,6 +165,7 @@ func (c *Call) answer(kind frameKind, message Message, payload *buffer.Buffer) {
 	if c.isAnswered.Swap(true) {
 		panic(fmt.Sprintf("rpc: call %d was answered twice", c.id))
 	}
+	c.ticket.EndRequest(isServed(message), len(c.payload.GetBytes()))
 	if c.isOneWay {
 		payload.Release()
 		c.reply.release()

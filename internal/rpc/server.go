@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -63,7 +64,9 @@ type Server struct {
 	replyBytes       atomic.Int64
 
 	activity activity
+	throttle admission.Throttle
 
+	throttleCounter         prometheus.Counter
 	expiryCounter           prometheus.Counter
 	overloadCounter         prometheus.Counter
 	handshakeFailureCounter prometheus.Counter
@@ -103,6 +106,8 @@ func NewServer(options ServerOptions) *Server {
 func (s *Server) registerMetrics(factory promauto.Factory) {
 	s.overloadCounter = factory.NewCounter(prometheus.CounterOpts{
 		Name: "cpstore_rpc_overloaded_total", Help: "Requests refused because a memory limit was reached."})
+	s.throttleCounter = factory.NewCounter(prometheus.CounterOpts{
+		Name: "cpstore_rpc_throttled_total", Help: "Requests delayed in favor of other access keys."})
 	s.expiryCounter = factory.NewCounter(prometheus.CounterOpts{
 		Name: "cpstore_rpc_expired_total", Help: "Queued requests dropped because the caller's timeout had passed."})
 	s.handshakeFailureCounter = factory.NewCounter(prometheus.CounterOpts{

@@ -48,12 +48,14 @@ func (s *Server) writeFragment(call *rpc.Call, request *protocol.WriteFragmentRe
 		return
 	}
 	fragment := segment.Fragment{ID: id, ChecksumSeed: request.ChecksumSeed, ChecksumTable: request.ChecksumTable, Data: call.Payload().Bytes}
-	d.store.Load().Write(fragment, func(err error) {
-		if err != nil {
-			call.Fail(err)
-		} else {
-			call.Reply(nil)
-		}
+	call.RunThrottled(request.DiskId, func() {
+		d.store.Load().Write(fragment, func(err error) {
+			if err != nil {
+				call.Fail(err)
+			} else {
+				call.Reply(nil)
+			}
+		})
 	})
 }
 
@@ -63,6 +65,7 @@ func (s *Server) readFragment(call *rpc.Call, request *protocol.ReadFragmentRequ
 		call.Fail(err)
 		return
 	}
+	call.RecordLoad()
 	blocks := segment.BlockRange{First: request.FirstBlock, Count: request.BlockCount}
 	key := readKey{diskID: request.DiskId, fragmentID: id, blocks: blocks}
 	response := s.readRates.recordRead(key, request.CopyCount)

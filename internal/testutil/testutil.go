@@ -23,13 +23,15 @@ func RequireCode(t require.TestingT, expected protocol.Code, err error) {
 	require.Equal(t, expected, protocol.GetCode(err), "error: %v", err)
 }
 
-// ReadMetric returns the value of the first series of a gauge or a counter.
+// ReadMetric returns the value of the first series of a gauge or a counter, or a histogram's sample count.
 func ReadMetric(t require.TestingT, gatherer prometheus.Gatherer, name string) float64 {
 	families, err := gatherer.Gather()
 	require.NoError(t, err)
 	for _, family := range families {
 		if family.GetName() == name {
-			return family.Metric[0].GetGauge().GetValue() + family.Metric[0].GetCounter().GetValue()
+			series := family.Metric[0]
+			sampleCount := float64(series.GetHistogram().GetSampleCount())
+			return series.GetGauge().GetValue() + series.GetCounter().GetValue() + sampleCount
 		}
 	}
 	require.FailNow(t, "unknown metric", name)
