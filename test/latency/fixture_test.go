@@ -86,7 +86,7 @@ func (c *cluster) measure(inject func(), flags ...string) bench.Result {
 	c.b.ReportMetric(0, "ns/op") // 0 omits the metric.
 	c.b.ReportMetric(result.OpsPerSecond, "ops/s")
 	c.b.ReportMetric(result.MachineCPUMicroseconds, "cpu-us/op")
-	c.b.ReportMetric(float64(electionCount), "elections")
+	c.b.ReportMetric(float64(electionCount), "leader-changes") // Transfers for balance count too.
 	for _, kind := range []string{"put", "get"} {
 		row, isPresent := result.Operations[kind]
 		if isPresent {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/async"
+	"github.com/curlew-genomics/cpstore/internal/bench"
 	"github.com/curlew-genomics/cpstore/internal/devcluster"
 )
 
@@ -34,6 +36,9 @@ type noise struct {
 	run                           func(ctx context.Context, store *client.Client, key string) error
 	// Each delay is the time per byte on the key's connections.
 	readDelay, writeDelay time.Duration
+	// With runsPeak, the noise is `peak` from cpstore bench: a closed loop, or puts at twice the ceiling.
+	// With usesS3, it shares the gateway with the measured client.
+	runsPeak, isOverload, usesS3 bool
 }
 
 var objectData = make([]byte, 64<<10)
@@ -62,14 +67,18 @@ func listPrefixes(ctx context.Context, store *client.Client, _ string) error {
 // clients and the measured clients have separate cores.
 func BenchmarkNoisyClient(b *testing.B) {
 	coreIDs := listCoreIDs(b)
-	// The servers have half of the cores, but at most 2 for each metadata server, so that the noise saturates them.
-	serverCoreCount := min(len(coreIDs)/2, 6)
+	// The servers have 60% of the cores, but at most 2 for each metadata server, so that the noise saturates them.
+	serverCoreCount := min(len(coreIDs)*3/5, 6)
 	serverCoreIDs := coreIDs[:serverCoreCount]
 	quietCoreIDs := coreIDs[serverCoreCount : serverCoreCount+1]
 	noisyCoreIDs := coreIDs[serverCoreCount+1:]
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(len(noisyCoreIDs)))
 	for _, n := range []noise{
 		{name: "none"},
+		{name: "peak", runsPeak: true},
+		{name: "overload", runsPeak: true, isOverload: true},
+		{name: "s3-none", usesS3: true},
+		{name: "s3-peak", runsPeak: true, usesS3: true},
 		{name: "listings", clientCount: 32, callersPerClient: 1, run: listPrefixes},
 		{name: "puts-64-callers", clientCount: 1, callersPerClient: 64, run: putObject},
 		{name: "puts-1-client", clientCount: 1, callersPerClient: 2048, run: putObject},
@@ -84,19 +93,41 @@ func BenchmarkNoisyClient(b *testing.B) {
 			b.Setenv("GOMAXPROCS", "2")
 			c := startCluster(b, func(options *devcluster.Options) { options.Settings.ShardCount = 256 })
 			setAffinity(b, noisyCoreIDs)
-			config := c.prepareNoisyBucket(n.name == "listings")
+			configPath := c.prepareNoisyBucket(n.name == "listings")
+			flags := []string{"--keys=200"}
+			if n.usesS3 {
+				flags = append(flags, "--s3-endpoints", c.S3Endpoints[0])
+			}
+			runNoise := func() { n.runCallers(b, configPath) }
+			if n.runsPeak {
+				runNoise = c.preparePeakNoise(n.isOverload, slices.Concat(flags, []string{"--config", configPath}))
+			}
 			setAffinity(b, quietCoreIDs)
 			c.measure(func() {
 				setAffinity(b, noisyCoreIDs)
-				n.runDuringLoad(b, config)
-			}, "--rate=300", "--clients=1", "--keys=200")
+				runNoise()
+			}, append(flags, "--rate=300", "--clients=1")...)
 		})
 	}
 }
 
-// prepareNoisyBucket returns the configuration of a new key. With hasPrefixes, most shards have keys under
+// preparePeakNoise returns a function that runs `peak`. With isOverload it first measures the ceiling.
+func (c *cluster) preparePeakNoise(isOverload bool, flags []string) func() {
+	noisy := &cluster{Cluster: c.Cluster, b: c.b, expectsRefusals: isOverload}
+	if isOverload {
+		// Puts saturate the servers at a rate that the remaining cores can double.
+		flags = append(flags, "--mix=put=1")
+		ceiling := noisy.runLoad(nil, slices.Concat(flags, []string{"--warmup=2s", "--duration=5s"})...).OpsPerSecond
+		// The overload starts at once, so that the measured client's warmup covers its onset.
+		schedule := bench.Schedule{{Duration: *warmup + *duration, Rate: 2 * ceiling}}
+		flags = append(flags, "--warmup=0", "--schedule", schedule.String())
+	}
+	return func() { c.b.ReportMetric(noisy.runLoad(nil, flags...).OpsPerSecond, "noise-ops/s") }
+}
+
+// prepareNoisyBucket returns the configuration file of a new key. With hasPrefixes, most shards have keys under
 // each of 1,000 prefixes.
-func (c *cluster) prepareNoisyBucket(hasPrefixes bool) client.Config {
+func (c *cluster) prepareNoisyBucket(hasPrefixes bool) string {
 	ctx := c.b.Context()
 	store := c.NewClient()
 	require.NoError(c.b, store.CreateBucket(ctx, noisyBucket, client.BucketOptions{}))
@@ -112,13 +143,13 @@ func (c *cluster) prepareNoisyBucket(hasPrefixes bool) client.Config {
 	}
 	require.NoError(c.b, puts.Wait())
 	path := filepath.Join(c.b.TempDir(), "noisy.toml")
-	c.RunSuccessfully("key", "create", "noisy", "--read", noisyBucket, "--write", noisyBucket, "--output", path)
-	config, err := client.LoadConfig(path)
-	require.NoError(c.b, err)
-	return config
+	c.RunSuccessfully("key", "create", "noisy", "--admin", "--output", path)
+	return path
 }
 
-func (n noise) runDuringLoad(b *testing.B, config client.Config) {
+func (n noise) runCallers(b *testing.B, configPath string) {
+	config, err := client.LoadConfig(configPath)
+	require.NoError(b, err)
 	ctx, cancel := context.WithTimeout(b.Context(), *warmup+*duration)
 	defer cancel()
 	if n.readDelay+n.writeDelay > 0 {
