@@ -107,3 +107,17 @@ func TestLeastRedundantIndexedStripesAreRepairedFirst(t *testing.T) {
 		f.requireRepairInOrderOfRedundancy()
 	})
 }
+
+func TestCountsOfIndexedStripesAgreeWithCheck(t *testing.T) {
+	runWithCluster(t, configureIndexing, func(t *testing.T, f *fixture) {
+		f.putSpacedObjects("more", objectCount)
+		f.waitUntilOld()
+		f.killStorageNodes(1, 2, 3)
+		expected := f.checkCluster(false)
+		require.NotZero(t, expected.UnreadableObjectCount)
+		time.Sleep(10 * time.Second)
+		status := f.waitForStatus(time.Minute, isDegraded)
+		require.Equal(t, expected.DegradedStripeCount, status.DegradedStripeCount)
+		require.Equal(t, expected.UnreadableObjectCount, status.UnreadableStripeCount)
+	})
+}

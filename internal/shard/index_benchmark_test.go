@@ -15,7 +15,10 @@ import (
 
 var indexedStripeCount = flag.Int("indexed-stripes", 300_000, "the number of stripes in BenchmarkIndex")
 
-const fleetDiskCount = 2880
+const (
+	fleetDiskCount       = 2880
+	reclaimedStripeCount = 30_000
+)
 
 // placeRandomly gives stripe random checksums and random disks of the fleet.
 func placeRandomly(stripe *protocol.Stripe, dataCount, parityCount int) {
@@ -54,28 +57,39 @@ func measureDuration(action func()) time.Duration {
 func BenchmarkIndex(b *testing.B) {
 	for _, dataCount := range []int{2, 8} {
 		b.Run(fmt.Sprintf("%d+3", dataCount), func(b *testing.B) {
-			r := newBenchmarkReplica(b)
 			count := *indexedStripeCount
+			young := newBenchmarkReplica(b)
+			young.commitRandomStripes(reclaimedStripeCount, dataCount)
+			b.ReportMetric(young.measureReclamation(), "reclaim-young-ns/stripe")
+
+			r := newBenchmarkReplica(b)
 			reportPerStripe := func(name string, duration time.Duration) {
 				b.ReportMetric(float64(duration)/float64(count), name+"-ns/stripe")
 			}
-			reportPerStripe("commit", r.applyCommands(count, func(key string) *protocol.Command {
-				r.nowUnixMs += rand.Int64N(2000)
-				put := r.newPut(key)
-				placeRandomly(put.GetCommit().Stripe, dataCount, 3)
-				return put
-			}))
+			reportPerStripe("commit", r.commitRandomStripes(count, dataCount))
 			reportPerStripe("index", measureDuration(func() { r.indexAttempts(r.nowUnixMs + 1) }))
 			b.ReportMetric(r.measureTables(b, indexTables[:]...)/float64(count), "uncompacted-B/stripe")
 			reportPerStripe("compact", measureDuration(func() { r.compactIndex() }))
 			b.ReportMetric(r.measureTables(b, indexTables[:]...)/float64(count), "B/stripe")
 			r.measureIndexQueries(b)
-
-			count /= 10
-			r.applyCommands(count, r.newDelete)
-			reportPerStripe("reclaim", measureDuration(func() { r.advanceTime(pastLeaseMs) }))
+			b.ReportMetric(r.measureReclamation(), "reclaim-indexed-ns/stripe")
 		})
 	}
+}
+
+func (r *replica) commitRandomStripes(count, dataCount int) time.Duration {
+	return r.applyCommands(count, func(key string) *protocol.Command {
+		r.nowUnixMs += rand.Int64N(2000)
+		put := r.newPut(key)
+		placeRandomly(put.GetCommit().Stripe, dataCount, 3)
+		return put
+	})
+}
+
+// measureReclamation deletes the oldest keys, and returns the nanoseconds that ticks then spend on each.
+func (r *replica) measureReclamation() float64 {
+	r.applyCommands(reclaimedStripeCount, r.newDelete)
+	return float64(measureDuration(func() { r.advanceTime(pastLeaseMs) })) / reclaimedStripeCount
 }
 
 func (r *replica) measureIndexQueries(b *testing.B) {

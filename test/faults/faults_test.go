@@ -22,6 +22,7 @@ var (
 	firstSeed       = flag.Uint64("first-seed", 0, "first seed of the simulated runs")
 	seedCount       = flag.Uint64("seed-count", 3, "number of simulated runs")
 	faultDuration   = flag.Duration("duration", 11*time.Minute, "simulated time under faults")
+	simulatedLease  = flag.Duration("lease", 0, "read lease and stage timeout; by default those of the seed")
 	shardCount      = flag.Uint("shards", 0, "number of shards; by default that of the seed's topology")
 	faultKinds      = flag.String("faults", "", "comma-separated kinds of fault; all by default")
 	stopPromises    = flag.String("stop-after", "", "comma-separated promises whose violation skips the final checks")
@@ -87,9 +88,9 @@ func runSimulation(t *testing.T, seed uint64) {
 		options.Directory = filepath.Join(*outputDirectory, fmt.Sprintf("simulated-%d", seed))
 		require.NoError(t, os.MkdirAll(options.Directory, 0o700))
 	}
-	var lease time.Duration
+	lease := *simulatedLease
 	// One seed in five has timers so short that it crosses the ID horizon.
-	if seed%5 == 4 {
+	if (lease == 0) && (seed%5 == 4) {
 		lease = 15 * time.Second
 	}
 	target := startSimulatedCluster(t, options.getTopology(), lease)

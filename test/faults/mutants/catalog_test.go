@@ -190,7 +190,7 @@ var mutants = []mutant{
 	{
 		name:             "disk-index",
 		faultKinds:       "duplicate",
-		simulatedFlags:   []string{"-duration=1m"},
+		simulatedFlags:   []string{"-duration=1m", "-lease=15s"},
 		expectedPromises: []history.Promise{history.Healing},
 		// Each batch omits the first entry of each disk.
 		substitutions: []substitution{
