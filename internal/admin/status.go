@@ -139,6 +139,8 @@ type DiskStatus struct {
 	FreeBytes     uint64 `json:"free_bytes"`
 	StoredBytes   uint64 `json:"stored_bytes"`
 	FragmentCount uint64 `json:"fragment_count"`
+	// OfflineReason is the explanation from the disk's server, if any.
+	OfflineReason string `json:"offline_reason,omitempty"`
 	// DrainedShardCount reaches Status.ShardCount when a draining disk is about to be removed.
 	DrainedShardCount int `json:"drained_shard_count,omitempty"`
 }
@@ -244,6 +246,7 @@ func (s *Status) addDisks(view *clustermap.View, drainedShardCounts map[uint32]i
 				reports[report.DiskId] = report
 			} else if view.Node(node.NodeId).GetState() != protocol.State_STATE_REMOVED {
 				missing := DiskStatus{Path: report.Path, State: stateMissing, IsOffline: true}
+				missing.OfflineReason = report.OfflineReason
 				disks[node.NodeId] = append(disks[node.NodeId], missing)
 				s.Capacity.OfflineDiskCount++
 			}
@@ -272,6 +275,7 @@ func (s *Status) addDisk(disk *protocol.Disk, report *protocol.DiskReport) DiskS
 		ID: disk.Id, Path: disk.Path, State: formatEnum(disk.State.String()), IsOffline: disk.IsOffline || report.GetIsOffline(),
 		CapacityBytes: disk.CapacityBytes, FreeBytes: disk.FreeBytes, StoredBytes: disk.StoredBytes, FragmentCount: report.GetFragmentCount(),
 	}
+	status.OfflineReason = report.GetOfflineReason()
 	if report != nil && !report.IsOffline {
 		status.CapacityBytes, status.FreeBytes, status.StoredBytes = report.CapacityBytes, report.FreeBytes, report.StoredBytes
 	}

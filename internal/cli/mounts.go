@@ -15,7 +15,7 @@ func (a *application) newForgetMountCommand() *cobra.Command {
 		Use:   "forget-mount NODE MOUNT_POINT",
 		Short: "Accept that a node's file system was removed on purpose",
 		Long: "A node stores nothing below a mount point that 'cpstore status' lists as missing.\n" +
-			"After this command and a restart, it uses the directories there. An empty one counts as a new disk.",
+			"After this command it uses the directories there. An empty one counts as a new disk.",
 		Args: cobra.ExactArgs(2),
 		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, arguments []string) error {
 			mount := clustermap.MissingMount{NodeName: arguments[0], MountPoint: arguments[1]}
@@ -23,7 +23,7 @@ func (a *application) newForgetMountCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.printResult(mount, "forgot the mount at %s; restart %s",
+			return a.printResult(mount, "forgot the mount at %s; start %s if it has exited",
 				quoteText(mount.MountPoint), quoteText(mount.NodeName))
 		}),
 	}

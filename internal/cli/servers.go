@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -49,11 +51,35 @@ func (a *application) newNodeCommand(name, short string) *cobra.Command {
 				cacheBytes := cmp.Or(int64(nodeConfig.CacheSize), multiraft.DefaultBlockCacheBytes)
 				go headroom.Adjust(command.Context(), cacheBytes/2)
 			}
-			return node.Run(command.Context(), nodeConfig, node.NewEnvironment(a.newLogger(logLevel)))
+			environment := node.NewEnvironment(a.newLogger(logLevel))
+			environment.Reloads = a.watchReloadSignals(command.Context(), environment.Logger)
+			return node.Run(command.Context(), nodeConfig, environment)
 		},
 	}
 	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	return command
+}
+
+// watchReloadSignals reads the node's configuration at each SIGHUP, and delivers it if it is valid.
+func (a *application) watchReloadSignals(ctx context.Context, logger *slog.Logger) <-chan config.Node {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGHUP)
+	reloads := make(chan config.Node)
+	go func() {
+		for range signals {
+			next, err := a.loadNodeConfig()
+			if err != nil {
+				logger.Error("cannot reload the configuration", "error", err)
+				continue
+			}
+			select {
+			case reloads <- next:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return reloads
 }
 
 func (a *application) loadNodeConfig() (config.Node, error) {

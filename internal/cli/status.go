@@ -81,6 +81,7 @@ func formatStatus(status *admin.Status) string {
 	for _, mount := range status.MissingMounts {
 		fmt.Fprintf(&text, "mounts:       %s\n", mount)
 	}
+	writeOfflineReasons(&text, status.Nodes)
 	fmt.Fprintf(&text, "shards:       %d, %d under-replicated, %d without a leader\n", status.ShardCount, status.UnderReplicatedShardCount, status.LeaderlessShardCount)
 	if status.BalancingShardCount > 0 {
 		fmt.Fprintf(&text, "              %d move a replica for balance\n", status.BalancingShardCount)
@@ -103,6 +104,17 @@ func formatStatus(status *admin.Status) string {
 	fmt.Fprintf(&text, ", %s being freed", humanize.IBytes(reclamation.UnreclaimedBytes))
 	writeRecommendedSysctls(&text, status.Nodes)
 	return text.String()
+}
+
+func writeOfflineReasons(text *strings.Builder, nodes []admin.NodeStatus) {
+	for _, node := range nodes {
+		for _, disk := range node.Disks {
+			if disk.OfflineReason != "" {
+				fmt.Fprintf(text, "offline:      %s of %s: %s\n",
+					quoteText(disk.Path), quoteText(node.Name), quoteText(disk.OfflineReason))
+			}
+		}
+	}
 }
 
 func writeRecommendedSysctls(text *strings.Builder, nodes []admin.NodeStatus) {

@@ -3,19 +3,25 @@ package clustermap
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// MissingMount is a file system that held a node's disk or metadata store, and was absent at the node's latest start.
+// MissingMount is a file system that held a node's disk or metadata store, and is now absent.
 type MissingMount struct {
 	NodeName   string `json:"node"`
 	MountPoint string `json:"mount_point"`
 }
 
 func (m MissingMount) String() string {
-	return fmt.Sprintf("node %q has no file system mounted at %q: mount it and restart the node "+
-		"(if it was removed on purpose, run 'cpstore forget-mount' and restart)", m.NodeName, m.MountPoint)
+	return fmt.Sprintf("node %q has no file system mounted at %q: mount it "+
+		"(if it was removed on purpose, run 'cpstore forget-mount')", m.NodeName, m.MountPoint)
+}
+
+// IsMountMissing reports whether the listed mount point is an ancestor of the recorded one. "" means unknown.
+func IsMountMissing(recorded, listed string) bool {
+	return listed != "" && listed != recorded && strings.HasPrefix(recorded, strings.TrimSuffix(listed, "/")+"/")
 }
 
 // ListMissingMounts returns the missing mounts of the nodes that are not removed, each once.

@@ -2,22 +2,18 @@ package control
 
 import (
 	"cmp"
-	"strings"
 
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // What a node stores below a missing mount is hidden once the mount returns, possibly on many nodes at once.
 // The node's own state may be on that mount, so the map records the mount points. See journal/disk-replacement.md.
 
-// isMountMissing reports whether the listed mount point is an ancestor of the recorded one. "" means unknown.
-func isMountMissing(recorded, listed string) bool {
-	return listed != "" && listed != recorded && strings.HasPrefix(recorded, strings.TrimSuffix(listed, "/")+"/")
-}
-
 // isMetadataMountMissing accepts the registered store on any file system, since it has passed its rollback check.
 func isMetadataMountMissing(registered, listed *protocol.Node) bool {
-	return registered.GetStoreId() != listed.StoreId && isMountMissing(registered.GetMountPoint(), listed.MountPoint)
+	return registered.GetStoreId() != listed.StoreId &&
+		clustermap.IsMountMissing(registered.GetMountPoint(), listed.MountPoint)
 }
 
 // excludeUnmountedStores returns a copy of request in which each disk without its mount has no store. node may be nil.
@@ -27,7 +23,7 @@ func (d *draft) excludeUnmountedStores(
 	request = request.CloneVT()
 	for _, disk := range d.listDisks(node.GetId()) {
 		listed := findPath(request.Disks, disk.Path)
-		if isMountMissing(disk.MountPoint, listed.GetMountPoint()) {
+		if clustermap.IsMountMissing(disk.MountPoint, listed.GetMountPoint()) {
 			listed.StoreId = 0
 		}
 	}
@@ -51,7 +47,7 @@ func (d *draft) recordMountPoints(node *protocol.Node, request *protocol.Registe
 		default:
 			disk.MountPoint = ""
 		}
-		disk.IsUnmounted = isMountMissing(disk.MountPoint, listed.GetMountPoint())
+		disk.IsUnmounted = clustermap.IsMountMissing(disk.MountPoint, listed.GetMountPoint())
 	}
 }
 

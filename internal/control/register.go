@@ -170,7 +170,10 @@ func (d *draft) updateDisks(node *protocol.Node, listedDisks []*protocol.Disk) {
 		}
 		disk.Path, disk.IsOffline = listed.Path, listed.IsOffline
 		disk.CapacityBytes, disk.FreeBytes, disk.StoredBytes = listed.CapacityBytes, listed.FreeBytes, listed.StoredBytes
-		disk.OpenCount++
+		isStillOpen := (listed.OpenCount != 0) && (listed.OpenCount == disk.OpenCount)
+		if !isStillOpen {
+			disk.OpenCount++
+		}
 		if d.Settings.Revision >= protocol.Revision1 {
 			disk.Class = listed.Class
 		}

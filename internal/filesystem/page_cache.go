@@ -26,6 +26,10 @@ func SyncAndEvict(fileSystem vfs.FS, path string) error {
 }
 
 func evictCleanPages(file vfs.File) error {
+	monitored, isMonitored := file.(*monitoredFile)
+	if isMonitored {
+		file = monitored.File
+	}
 	if simulated, isSimulated := file.(interface{ EvictCleanPages() }); isSimulated {
 		simulated.EvictCleanPages()
 	}

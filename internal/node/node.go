@@ -21,6 +21,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/storage"
 )
 
 // handOverTimeout bounds the graceful part of a shutdown.
@@ -32,6 +33,8 @@ type Environment struct {
 	Network   rpc.Network
 	WallClock func() time.Time
 	Logger    *slog.Logger
+	// Reloads, which may be nil, delivers the configurations that Run passes to Node.Reload.
+	Reloads <-chan config.Node
 }
 
 // NewEnvironment returns the operating system's environment.
@@ -55,6 +58,8 @@ type Node struct {
 	isRoleReady func() bool
 	handOver    func(context.Context)
 	isStopping  atomic.Bool
+	// storageServer is nil for the other roles.
+	storageServer *storage.Server
 
 	// ctx ends on Close, or with the cause of a failure.
 	ctx    context.Context
@@ -71,11 +76,20 @@ func Run(ctx context.Context, nodeConfig config.Node, environment Environment) e
 	if err != nil {
 		return err
 	}
-	select {
-	case <-ctx.Done():
-		return node.Shutdown()
-	case <-node.Done():
-		return errors.Join(node.Err(), node.Close())
+	for {
+		select {
+		case <-ctx.Done():
+			return node.Shutdown()
+		case <-node.Done():
+			return errors.Join(node.Err(), node.Close())
+		case next := <-environment.Reloads:
+			err = node.Reload(next)
+			if err != nil {
+				environment.Logger.Error("cannot reload the configuration", "error", err)
+			} else {
+				environment.Logger.Info("reloaded the configuration")
+			}
+		}
 	}
 }
 

@@ -1,6 +1,11 @@
 package node
 
 import (
+	"errors"
+	"reflect"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/metadata"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/storage"
@@ -8,17 +13,47 @@ import (
 
 func (n *Node) startStorage() error {
 	server, err := storage.Start(n.ctx, storage.Options{
-		Node: n.config.ToProto(), DiskPaths: n.config.GetDiskPaths(), MountedPaths: n.config.ListMountedPaths(),
+		Node: n.config.ToProto(), Disks: listDiskConfigs(n.config.Server),
 		FS: n.environment.FS, ClusterID: n.config.ClusterID, Router: n.router, Server: n.server, Agent: n.agent,
 		WallClock: n.clock.ReadTime, Logger: n.environment.Logger, Registerer: n.registry,
-		DiskClasses: n.config.ParseDiskClasses(),
 	})
 	if err != nil {
 		return err
 	}
 	n.closers = append(n.closers, server.Close)
 	n.isRoleReady = server.IsReady
+	n.storageServer = server
 	return n.serveRPC()
+}
+
+func listDiskConfigs(server config.Server) (disks []storage.DiskConfig) {
+	mountedPaths := server.ListMountedPaths()
+	classes := server.ParseDiskClasses()
+	for _, path := range server.GetDiskPaths() {
+		disk := storage.DiskConfig{Path: path, IsMounted: slices.Contains(mountedPaths, path)}
+		disk.Class, disk.HasClass = classes[path]
+		disks = append(disks, disk)
+	}
+	return disks
+}
+
+// Reload applies the disks and disk_classes of next to a storage server. Other changes need a restart.
+func (n *Node) Reload(next config.Node) error {
+	isSameNode := (next.Name == n.config.Name) && (next.Role == n.config.Role) &&
+		(next.ClusterID == n.config.ClusterID) && (next.DataDirectory == n.config.DataDirectory)
+	if !isSameNode {
+		return errors.New("name, role, cluster_id and data_directory cannot change without a restart")
+	}
+	reloaded := n.config
+	reloaded.Disks = next.Disks
+	reloaded.DiskClasses = next.DiskClasses
+	if !reflect.DeepEqual(reloaded, next) {
+		n.environment.Logger.Warn("the changes other than disks and disk_classes take effect at the next restart")
+	}
+	if n.storageServer == nil {
+		return nil
+	}
+	return n.storageServer.SetDisks(listDiskConfigs(reloaded.Server))
 }
 
 func (n *Node) startMetadata() error {

@@ -693,6 +693,7 @@ type Disk struct {
 	FreeBytes     uint64 `protobuf:"varint,9,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	StoredBytes   uint64 `protobuf:"varint,10,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// Grows each time the disk is opened. The shards then audit it, since it may have been rolled back.
+	// A registration repeats the value for a disk that has stayed open, and has 0 for any other.
 	OpenCount uint64 `protobuf:"varint,11,opt,name=open_count,json=openCount,proto3" json:"open_count,omitempty"`
 	// Its node has registered another store at its path. That may be a mistake, such as a wrong mount, so
 	// the disk is active again if it returns. If it has been removed by then, its store gets a new disk ID.

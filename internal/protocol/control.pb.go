@@ -515,8 +515,10 @@ type DiskReport struct {
 	// 0 for a configured directory that could not be opened and has no disk in the map.
 	DiskId uint32 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// Set if disk_id is 0.
-	Path                     string `protobuf:"bytes,15,opt,name=path,proto3" json:"path,omitempty"`
-	IsOffline                bool   `protobuf:"varint,2,opt,name=is_offline,json=isOffline,proto3" json:"is_offline,omitempty"`
+	Path      string `protobuf:"bytes,15,opt,name=path,proto3" json:"path,omitempty"`
+	IsOffline bool   `protobuf:"varint,2,opt,name=is_offline,json=isOffline,proto3" json:"is_offline,omitempty"`
+	// For the operator. Revision 0 does not send it.
+	OfflineReason            string `protobuf:"bytes,50,opt,name=offline_reason,json=offlineReason,proto3" json:"offline_reason,omitempty"`
 	CapacityBytes            uint64 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	FreeBytes                uint64 `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	StoredBytes              uint64 `protobuf:"varint,5,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
@@ -581,6 +583,13 @@ func (x *DiskReport) GetIsOffline() bool {
 		return x.IsOffline
 	}
 	return false
+}
+
+func (x *DiskReport) GetOfflineReason() string {
+	if x != nil {
+		return x.OfflineReason
+	}
+	return ""
 }
 
 func (x *DiskReport) GetCapacityBytes() uint64 {
@@ -1825,13 +1834,14 @@ const file_control_proto_rawDesc = "" +
 	"\x11HeartbeatResponse\x123\n" +
 	"\vsync_counts\x18\x01 \x03(\v2\x12.cpstore.SyncCountR\n" +
 	"syncCounts\x12&\n" +
-	"\x0fcluster_unix_ms\x18\x02 \x01(\x03R\rclusterUnixMs\"\xe1\x03\n" +
+	"\x0fcluster_unix_ms\x18\x02 \x01(\x03R\rclusterUnixMs\"\x88\x04\n" +
 	"\n" +
 	"DiskReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x12\n" +
 	"\x04path\x18\x0f \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
 	"is_offline\x18\x02 \x01(\bR\tisOffline\x12%\n" +
+	"\x0eoffline_reason\x182 \x01(\tR\rofflineReason\x12%\n" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x04 \x01(\x04R\tfreeBytes\x12!\n" +

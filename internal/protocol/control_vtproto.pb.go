@@ -206,6 +206,7 @@ func (m *DiskReport) CloneVT() *DiskReport {
 	r.DiskId = m.DiskId
 	r.Path = m.Path
 	r.IsOffline = m.IsOffline
+	r.OfflineReason = m.OfflineReason
 	r.CapacityBytes = m.CapacityBytes
 	r.FreeBytes = m.FreeBytes
 	r.StoredBytes = m.StoredBytes
@@ -926,6 +927,9 @@ func (this *DiskReport) EqualVT(that *DiskReport) bool {
 		return false
 	}
 	if this.Path != that.Path {
+		return false
+	}
+	if this.OfflineReason != that.OfflineReason {
 		return false
 	}
 	if this.Class != that.Class {
@@ -1984,6 +1988,15 @@ func (m *DiskReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if len(m.OfflineReason) > 0 {
+		i -= len(m.OfflineReason)
+		copy(dAtA[i:], m.OfflineReason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OfflineReason)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if len(m.Path) > 0 {
 		i -= len(m.Path)
@@ -3317,6 +3330,10 @@ func (m *DiskReport) SizeVT() (n int) {
 	l = len(m.Path)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.OfflineReason)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Class != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Class))
@@ -5036,6 +5053,38 @@ func (m *DiskReport) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Path = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfflineReason", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OfflineReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 60:
 			if wireType != 0 {

@@ -128,6 +128,13 @@ func (c *Call) Payload() *buffer.Buffer {
 	return c.payload
 }
 
+// TakePayload is Payload for a caller that releases the payload itself, possibly after the call has been answered.
+func (c *Call) TakePayload() *buffer.Buffer {
+	payload := c.Payload()
+	c.payload = nil
+	return payload
+}
+
 // Reply answers with a message, which may be nil and is encoded before Reply returns.
 func (c *Call) Reply(message Message) { c.answer(kindReply, message, nil) }
 

@@ -34,7 +34,13 @@ func (m *maintainer) recoverStore() error {
 	// Sealed segments are considered for removal below, not by reclaimNow.
 	m.activeSegmentID = math.MaxUint32
 	lastSegmentID := x.state.Position.getSegmentID()
-	for _, segmentID := range segmentIDs {
+	for doneCount, segmentID := range segmentIDs {
+		if x.state.IsRebuilding && (s.options.OnRebuildProgress != nil) {
+			err = s.options.OnRebuildProgress(doneCount, len(segmentIDs))
+			if err != nil {
+				return err
+			}
+		}
 		if segmentID >= x.state.Position.getSegmentID() {
 			if err := m.replaySegment(max(x.state.Position, newPosition(segmentID, 0))); err != nil {
 				return fmt.Errorf("replay segment %d: %w", segmentID, err)

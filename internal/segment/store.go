@@ -39,6 +39,8 @@ type Options struct {
 	Directory string
 	ClusterID string
 	Logger    *slog.Logger
+	// OnRebuildProgress, unless nil, is called before each segment of a rebuild of the index. An error fails Open.
+	OnRebuildProgress func(doneCount, segmentCount int) error
 	// SegmentBytes is the size at which a segment is sealed; 0 selects 256 MiB.
 	SegmentBytes int64
 	// Background limits the background I/O of a hard disk. It is nil for any other device.
@@ -221,11 +223,17 @@ func isOutOfDescriptors(err error) bool {
 
 // GetStats returns the current statistics. It makes one system call.
 func (s *Store) GetStats() Stats {
+	stats := s.GetCounters()
+	// A failure reports no space, which keeps new fragments away.
+	stats.CapacityBytes, stats.FreeBytes, _ = s.measureSpace()
+	return stats
+}
+
+// GetCounters is GetStats without the system call, and so without CapacityBytes and FreeBytes.
+func (s *Store) GetCounters() Stats {
 	stats := Stats{CommitCount: s.commitCount.Load(), WrittenBytes: s.writtenBytes.Load(), ReclaimedBytes: s.reclaimedBytes.Load()}
 	stats.UnreclaimedBytes = s.deletedBytes.Load() - stats.ReclaimedBytes
 	stats.FragmentCount, stats.StoredBytes = s.index.getTotals()
-	// A failure reports no space, which keeps new fragments away.
-	stats.CapacityBytes, stats.FreeBytes, _ = s.measureSpace()
 	return stats
 }
 

@@ -124,7 +124,7 @@ func (r *round) askShards(ctx context.Context, ids []protocol.FragmentID) verdic
 	var mutex sync.Mutex
 	verdicts := make(verdictMap, len(askedIDs))
 	hasAnswered := map[uint32]bool{}
-	storeID := r.disk.storeID.Load()
+	storeID := r.disk.store.ID()
 	err := fetchVerdicts(exchangeCtx, r.disk.options.Router, r.diskID, storeID, askedIDs, func(batch []answer) {
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -52,13 +52,9 @@ func validateCopies(copies []*protocol.FragmentCopy) error {
 }
 
 func (s *Server) copyFragments(
-	ctx context.Context, call *rpc.Call, request *protocol.CopyFragmentsRequest,
+	ctx context.Context, call *rpc.Call, target *disk, request *protocol.CopyFragmentsRequest,
 ) (rpc.Message, error) {
 	err := validateCopies(request.Copies)
-	if err != nil {
-		return nil, err
-	}
-	target, err := s.findDisk(s.options.Router.View(), request.DiskId)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +85,7 @@ func (s *Server) readSource(ctx context.Context, copied *protocol.FragmentCopy) 
 	source := s.findLocalDisk(stripe.DiskIds[index])
 	if source != nil {
 		blocks := segment.BlockRange{Count: uint32(checksum.CountBlocks(stripe.FragmentSize()))}
-		_, data, err := source.store.Load().Read(stripe.FragmentID(index), blocks)
+		_, data, err := source.store.Read(stripe.FragmentID(index), blocks)
 		fragment := newReplacement(stripe, copied.AttemptId, index, data.GetBytes())
 		if err == nil && checksum.HashTable(fragment.ChecksumTable) == stripe.Checksums[index] {
 			return fragment, data
@@ -126,7 +122,7 @@ func newReplacement(stripe *protocol.Stripe, attemptID []byte, fragmentIndex int
 func (d *disk) writeInBackground(ctx context.Context, fragments []segment.Fragment) error {
 	return d.getBackgroundLimiter().Run(ctx, func() error {
 		results := make(chan error, len(fragments))
-		store := d.store.Load()
+		store := d.store
 		for _, fragment := range fragments {
 			store.Write(fragment, func(err error) { results <- err })
 		}

@@ -48,7 +48,7 @@ func newDigestFixture(c *testCluster, groupSizes ...int) *digestFixture {
 }
 
 func (f *digestFixture) openPass() {
-	f.pass = newDigestPass(f.server.disks[0].store.Load())
+	f.pass = newDigestPass(f.server.getSlots()[0].current.Load().store)
 	f.pass.pageSize = 4
 }
 
@@ -56,7 +56,7 @@ func (f *digestFixture) runRounds(roundCount int) {
 	settings := f.router.View().Settings().CloneVT()
 	settings.Revision = protocol.Revision1
 	for range roundCount {
-		r := newRound(f.server.disks[0], f.pass.store, 1, settings)
+		r := newRound(f.server.getSlots()[0].current.Load(), f.pass.store, 1, settings)
 		require.NoError(f.cluster.t, f.pass.compareNextPage(f.cluster.t.Context(), r))
 	}
 }

@@ -1,123 +1,63 @@
 package storage
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/async"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/segment"
 )
 
-// Limits of the reads that wait for one disk.
-const (
-	maxActiveReadCount = 32
-	maxQueuedReadCount = 4096
-	// maxReadDelay is long because a refusal may fail a download, and a hard disk queues large reads for seconds.
-	maxReadDelay = 10 * time.Second
-)
+const probeInterval = time.Second
 
-// minReopenInterval separates the index rebuilds of a disk.
-const minReopenInterval = 10 * time.Second
-
-// disk is one directory of the server.
+// disk is one opening of the store in a slot. It stays there after its store has failed, and answers DISK_OFFLINE.
+// A request that has found a disk therefore never reaches the store that replaces it.
 type disk struct {
-	options *Options
-	logger  *slog.Logger
-	path    string
-	// storeID is 0, and store nil, if the directory could not be opened. A
-	// store that fails stays here and answers DISK_OFFLINE. A refusal resets storeID.
-	storeID atomic.Uint64
-	store   atomic.Pointer[segment.Store]
-	// mountPoint is that of path before the store was opened, or "" if it is unknown.
+	*diskSlot
+	store *segment.Store
+	// mountPoint is that of the store's file system, or "" if it is unknown.
 	mountPoint string
-	// refusal receives, at most once, why the control group did not accept the store.
-	refusal chan error
 	// id caches the disk's ID in the map; 0 until it has been found.
-	id    atomic.Uint32
-	reads *admission.Queue
-	// class holds a protocol.DiskClass. See disk_class.go for both fields.
-	class           atomic.Int32
-	hardDiskLimiter *admission.TimeLimiter
-
-	// backlog is the collector's latest summary.
-	backlog                     atomic.Pointer[backlog]
-	scrubbedBytes, corruptCount atomic.Uint64
-	// reportedAt is the time of the latest report of a corrupt fragment, or nil.
-	reportedAt atomic.Pointer[time.Time]
+	id atomic.Uint32
+	// registration is the map's record after the latest registration, or nil if that did not list this disk.
+	registration atomic.Pointer[protocol.Disk]
+	// refusals receives why the control group did not accept the store.
+	refusals chan error
+	// measuredStats has the latest sizes of the file system. Heartbeats and scrapes must not wait for a system call.
+	measuredStats atomic.Pointer[segment.Stats]
 }
 
-func newDisk(options *Options, path string) *disk {
-	d := &disk{options: options, logger: options.Logger.With("disk", path), path: path}
-	d.reads = &admission.Queue{
-		Description: "reads of disk " + path, MaxActiveCount: maxActiveReadCount,
-		MaxQueuedCount: maxQueuedReadCount, MaxDelay: maxReadDelay,
-	}
-	d.hardDiskLimiter = admission.NewTimeLimiter(backgroundTimeShare)
-	d.backlog.Store(&backlog{})
-	d.refusal = make(chan error, 1)
+func newDisk(slot *diskSlot, store *segment.Store, mountPoint string) *disk {
+	d := &disk{diskSlot: slot, store: store, mountPoint: mountPoint, refusals: make(chan error, 1)}
+	d.measuredStats.Store(new(store.GetStats()))
 	return d
 }
 
-// readMountPoint precedes open, so that a mount between the two calls causes a refusal and hides no accepted store.
-func (d *disk) readMountPoint() {
-	var err error
-	d.mountPoint, err = d.options.FS.FindMountPoint(d.path)
-	if err != nil {
-		d.logger.Warn("cannot check that the disk is mounted", "error", err)
+// refuse closes the disk.
+func (d *disk) refuse(reason error) {
+	select {
+	case d.refusals <- reason:
+	default:
 	}
-}
-
-func (d *disk) open() error {
-	if slices.Contains(d.options.MountedPaths, d.path) {
-		if _, err := d.options.FS.Stat(d.path); err != nil {
-			return fmt.Errorf("mount the disk or, if it is new, create its directory: %w", err)
-		}
-	}
-	d.detectClass()
-	store, err := segment.Open(segment.Options{
-		FS: d.options.FS, Directory: d.path, ClusterID: d.options.ClusterID, Logger: d.options.Logger,
-	})
-	if err != nil {
-		return err
-	}
-	if d.storeID.Load() != 0 && store.ID() != d.storeID.Load() {
-		return errors.Join(errors.New("the directory has been emptied; restart the node to register it"), store.Close())
-	}
-	d.store.Store(store)
-	return nil
-}
-
-func (d *disk) isOnline() bool {
-	store := d.store.Load()
-	return store != nil && store.Err() == nil
 }
 
 // findRecord returns the disk's record in the map, or nil. view may be nil.
 func (d *disk) findRecord(view *clustermap.View) *protocol.Disk {
-	storeID := d.storeID.Load()
-	if view == nil || storeID == 0 {
+	if view == nil {
 		return nil
 	}
 	// A recovered map may have given the cached ID to another disk.
-	if record := view.Disk(d.id.Load()); record.GetStoreId() == storeID {
-		return record
+	record := view.Disk(d.id.Load())
+	if record.GetStoreId() != d.store.ID() {
+		record = d.findNodeRecord(view, func(listed *protocol.Disk) bool { return listed.StoreId == d.store.ID() })
+		d.id.Store(record.GetId())
 	}
-	for _, record := range view.Disks() {
-		if record.StoreId == storeID && view.Node(record.NodeId).GetName() == d.options.Node.Name {
-			d.id.Store(record.Id)
-			return record
-		}
-	}
-	return nil
+	return record
 }
 
 // waitForRecord returns the map once it lists the disk. It returns a nil record
@@ -142,59 +82,46 @@ func (d *disk) waitForRecord(ctx context.Context) (*clustermap.View, *protocol.D
 	}
 }
 
-// supervise runs the collector and the scrubber while the store works. A store
-// that fails stays offline until the node restarts, unless only its index is corrupt.
-func (d *disk) supervise(ctx context.Context) {
-	for store := d.store.Load(); store != nil; store = d.store.Load() {
-		openedAt := time.Now()
-		storeCtx, cancel := context.WithCancel(ctx)
-		var running sync.WaitGroup
-		running.Go(func() { newCollector(d, store).run(storeCtx) })
-		running.Go(func() { newScrubber(d, store).run(storeCtx) })
-		var refusal error
-		select {
-		case <-ctx.Done():
-		case <-store.Done():
-		case refusal = <-d.refusal:
-		}
-		cancel()
-		running.Wait()
-		if ctx.Err() != nil {
+// runUntilFailure runs the background work, and then closes the store. failure is nil if ctx ended first.
+func (d *disk) runUntilFailure(ctx context.Context) (failure, closeErr error) {
+	workCtx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { newCollector(d, d.store).run(workCtx) })
+	running.Go(func() { newScrubber(d, d.store).run(workCtx) })
+	running.Go(func() { d.runProbes(workCtx) })
+	select {
+	case <-ctx.Done():
+	case <-d.store.Done():
+		failure = d.store.Err()
+	case failure = <-d.refusals:
+	}
+	d.setClosedReason(cmp.Or(failure, errStopping))
+	cancel()
+	running.Wait()
+	return failure, d.store.Close()
+}
+
+// runProbes measures the free space, and finds out if the disk is gone. It writes to a disk that nothing else does.
+func (d *disk) runProbes(ctx context.Context) {
+	var previousSyncCount uint64
+	for async.Sleep(ctx, probeInterval) == nil {
+		d.store.CheckDirectory()
+		if d.store.Err() != nil {
 			return
 		}
-		err := errors.Join(refusal, store.Err(), store.Close())
-		d.logger.Error("the disk is offline", "error", err)
-		if !errors.Is(err, segment.ErrIndexCorrupt) || async.Sleep(ctx, minReopenInterval-time.Since(openedAt)) != nil {
-			return
+		if isDrained(d.findRecord(d.options.Router.View())) {
+			d.refuse(errDrained)
 		}
-		if err := d.open(); err != nil {
-			d.logger.Error("cannot rebuild the index", "error", err)
-			return
+		d.measuredStats.Store(new(d.store.GetStats()))
+		syncCount := d.monitor.GetSyncCount()
+		if (syncCount == previousSyncCount) && !d.monitor.HasPendingWrite() {
+			d.store.ProbeDevice()
 		}
-		d.logger.Info("the disk is online with a rebuilt index")
+		previousSyncCount = syncCount
 	}
 }
 
-func (d *disk) getStats() segment.Stats {
-	if store := d.store.Load(); store != nil {
-		return store.GetStats()
-	}
-	return segment.Stats{}
-}
-
-func (d *disk) newReport(diskID uint32) *protocol.DiskReport {
-	stats, unconfirmed := d.getStats(), d.backlog.Load()
-	return &protocol.DiskReport{
-		DiskId:                   diskID,
-		Class:                    d.getClass(),
-		IsOffline:                !d.isOnline(),
-		CapacityBytes:            stats.CapacityBytes,
-		FreeBytes:                stats.FreeBytes,
-		StoredBytes:              stats.StoredBytes,
-		FragmentCount:            stats.FragmentCount,
-		UnconfirmedFragmentCount: unconfirmed.fragmentCount,
-		OldestUnconfirmedAgeMs:   uint64(unconfirmed.getOldestAge().Milliseconds()),
-		ReclaimedBytes:           stats.ReclaimedBytes,
-		UnreclaimedBytes:         stats.UnreclaimedBytes,
-	}
+// isDrained reports whether a store can never serve again. record may be nil.
+func isDrained(record *protocol.Disk) bool {
+	return (record.GetState() == protocol.State_STATE_REMOVED) && !record.NeedsNewID()
 }

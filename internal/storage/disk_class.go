@@ -15,20 +15,20 @@ var classesByMedium = map[filesystem.Medium]protocol.DiskClass{
 }
 
 // detectClass precedes each opening of the store, since another device may have been mounted at the path.
-func (d *disk) detectClass() {
-	class, isConfigured := d.options.DiskClasses[d.path]
-	if !isConfigured {
-		class = classesByMedium[d.options.FS.DetectMedium(d.path)]
+func (s *diskSlot) detectClass() {
+	class := s.config.Class
+	if !s.config.HasClass {
+		class = classesByMedium[s.options.FS.DetectMedium(s.config.Path)]
 	}
-	d.class.Store(int32(class))
+	s.class.Store(int32(class))
 }
 
-func (d *disk) getClass() protocol.DiskClass { return protocol.DiskClass(d.class.Load()) }
+func (s *diskSlot) getClass() protocol.DiskClass { return protocol.DiskClass(s.class.Load()) }
 
 // getBackgroundLimiter returns nil, which sets no limit, unless the disk is a hard disk.
-func (d *disk) getBackgroundLimiter() *admission.TimeLimiter {
-	if d.getClass() != protocol.DiskClass_DISK_CLASS_HDD {
+func (s *diskSlot) getBackgroundLimiter() *admission.TimeLimiter {
+	if s.getClass() != protocol.DiskClass_DISK_CLASS_HDD {
 		return nil
 	}
-	return d.hardDiskLimiter
+	return s.hardDiskLimiter
 }

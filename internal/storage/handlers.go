@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/buffer"
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -18,11 +19,12 @@ func (s *Server) registerHandlers() {
 	server := s.options.Server
 	rpc.HandleAsync(server, protocol.Method_WRITE_FRAGMENT, rpc.AccessKey, s.writeFragment)
 	rpc.HandleAsync(server, protocol.Method_READ_FRAGMENT, rpc.AccessKey, s.readFragment)
-	rpc.Handle(server, protocol.Method_DELETE_FRAGMENTS, rpc.AccessNode, s.deleteFragments)
-	rpc.Handle(server, protocol.Method_CHECK_FRAGMENTS, rpc.AccessNode, s.checkFragments)
+	handleOnDisk(s, protocol.Method_DELETE_FRAGMENTS, rpc.AccessNode, s.deleteFragments)
+	handleOnDisk(s, protocol.Method_CHECK_FRAGMENTS, rpc.AccessNode, s.checkFragments)
 	rpc.Handle(server, protocol.Method_REBUILD_FRAGMENTS, rpc.AccessNode, s.rebuilder.rebuildFragments)
-	rpc.Handle(server, protocol.Method_LIST_FRAGMENTS, rpc.AccessNode, s.listFragments)
-	rpc.Handle(server, protocol.Method_COUNT_ORPHANS, rpc.AccessAdmin, s.countOrphans)
+	handleOnDisk(s, protocol.Method_LIST_FRAGMENTS, rpc.AccessNode, s.listFragments)
+	handleOnDisk(s, protocol.Method_COUNT_ORPHANS, rpc.AccessAdmin, s.countOrphans)
+	handleOnDisk(s, protocol.Method_COPY_FRAGMENTS, rpc.AccessNode, s.copyFragments)
 }
 
 // authorizeFragment checks the caller's grant on the bucket of a fragment's attempt.
@@ -47,15 +49,25 @@ func (s *Server) writeFragment(call *rpc.Call, request *protocol.WriteFragmentRe
 		call.Fail(err)
 		return
 	}
-	fragment := segment.Fragment{ID: id, ChecksumSeed: request.ChecksumSeed, ChecksumTable: request.ChecksumTable, Data: call.Payload().Bytes}
-	call.RunThrottled(request.DiskId, func() {
-		d.store.Load().Write(fragment, func(err error) {
-			if err != nil {
-				call.Fail(err)
-			} else {
-				call.Reply(nil)
-			}
-		})
+	call.RunThrottled(request.DiskId, func() { d.writeFragment(call, id, request) })
+}
+
+func (d *disk) writeFragment(call *rpc.Call, id protocol.FragmentID, request *protocol.WriteFragmentRequest) {
+	// The store may use the payload after a hang has answered the call.
+	payload := call.TakePayload()
+	claimAnswer := d.writeGate.admitCall(call)
+	if claimAnswer == nil {
+		payload.Release()
+		return
+	}
+	fragment := segment.Fragment{
+		ID: id, ChecksumSeed: request.ChecksumSeed, ChecksumTable: request.ChecksumTable, Data: payload.Bytes,
+	}
+	d.store.Write(fragment, func(err error) {
+		payload.Release()
+		if claimAnswer() {
+			answerCall(call, nil, err)
+		}
 	})
 }
 
@@ -82,65 +94,76 @@ func (s *Server) readFragment(call *rpc.Call, request *protocol.ReadFragmentRequ
 		call.Fail(err)
 		return
 	}
-	store := d.store.Load()
-	if blocks.Count <= maxInlineBlockCount {
-		if table, data := store.ReadCached(id, blocks); data != nil {
+	// Even a read that does not wait queues I/O, and the queue of a hung device fills up.
+	if (blocks.Count <= maxInlineBlockCount) && (d.readGate.getError() == nil) {
+		if table, data := d.store.ReadCached(id, blocks); data != nil {
 			response.ChecksumTable = table
 			call.ReplyPayload(response, data)
 			return
 		}
 	}
-	go func() {
-		err := d.reads.RunRequest(call.Context(), call, func(*admission.Slot) error {
-			// The client verifies every block, so a large read need not pass through this process.
-			if blocks.Count > maxInlineBlockCount && call.CanSendFile() {
-				if table, cached := store.Prefetch(id, blocks); cached != nil {
-					response.ChecksumTable = table
-					call.ReplyFile(response, (*rpc.FileRange)(cached))
-					return nil
-				}
-			}
-			table, data, err := store.Read(id, blocks)
-			if err == nil {
-				response.ChecksumTable = table
-				call.ReplyPayload(response, data)
-			}
-			return err
-		})
-		if err != nil {
-			call.Fail(err)
+	go d.readFromDevice(call, key, response)
+}
+
+func (d *disk) readFromDevice(call *rpc.Call, key readKey, response *protocol.ReadFragmentResponse) {
+	claimAnswer := d.readGate.admitCall(call)
+	if claimAnswer == nil {
+		return
+	}
+	var cached *segment.CachedBlocks
+	var data *buffer.Buffer
+	err := d.reads.RunRequest(call.Context(), call, func(*admission.Slot) (err error) {
+		// The client verifies every block, so a large read need not pass through this process.
+		if (key.blocks.Count > maxInlineBlockCount) && call.CanSendFile() {
+			response.ChecksumTable, cached = d.store.Prefetch(key.fragmentID, key.blocks)
 		}
-	}()
+		if cached == nil {
+			response.ChecksumTable, data, err = d.store.Read(key.fragmentID, key.blocks)
+		}
+		return err
+	})
+	switch {
+	case !claimAnswer():
+		data.Release()
+		if cached != nil {
+			cached.Release()
+		}
+	case err != nil:
+		call.Fail(err)
+	case cached != nil:
+		call.ReplyFile(response, (*rpc.FileRange)(cached))
+	default:
+		call.ReplyPayload(response, data)
+	}
 }
 
-func (s *Server) parseBatch(diskID uint32, encodedIDs []byte) (*disk, []protocol.FragmentID, error) {
-	if count := len(encodedIDs) / protocol.FragmentIDSize; count > protocol.MaxBatchFragments {
-		return nil, nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "request has %d fragment IDs, the limit is %d", count, protocol.MaxBatchFragments)
+func parseBatch(encodedIDs []byte) ([]protocol.FragmentID, error) {
+	count := len(encodedIDs) / protocol.FragmentIDSize
+	if count > protocol.MaxBatchFragments {
+		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"request has %d fragment IDs, the limit is %d", count, protocol.MaxBatchFragments)
 	}
-	ids, err := protocol.ParseFragmentIDs(encodedIDs)
-	if err != nil {
-		return nil, nil, err
-	}
-	d, err := s.findDisk(s.options.Router.View(), diskID)
-	return d, ids, err
+	return protocol.ParseFragmentIDs(encodedIDs)
 }
 
-func (s *Server) deleteFragments(_ context.Context, _ *rpc.Call, request *protocol.DeleteFragmentsRequest) (rpc.Message, error) {
-	d, ids, err := s.parseBatch(request.DiskId, request.FragmentIds)
+func (s *Server) deleteFragments(
+	_ context.Context, _ *rpc.Call, d *disk, request *protocol.DeleteFragmentsRequest,
+) (rpc.Message, error) {
+	ids, err := parseBatch(request.FragmentIds)
 	if err != nil {
 		return nil, err
 	}
-	return nil, d.store.Load().Delete(ids)
+	return nil, d.store.Delete(ids)
 }
 
 func (s *Server) checkFragments(
-	ctx context.Context, call *rpc.Call, request *protocol.CheckFragmentsRequest,
+	ctx context.Context, call *rpc.Call, d *disk, request *protocol.CheckFragmentsRequest,
 ) (rpc.Message, error) {
-	d, ids, err := s.parseBatch(request.DiskId, request.FragmentIds)
+	ids, err := parseBatch(request.FragmentIds)
 	if err != nil {
 		return nil, err
 	}
-	store, checksums := d.store.Load(), make([]uint64, len(ids))
+	store, checksums := d.store, make([]uint64, len(ids))
 	for i, id := range ids {
 		if request.VerifyData {
 			err = d.reads.RunRequest(ctx, call, func(*admission.Slot) error {
@@ -159,17 +182,19 @@ func (s *Server) checkFragments(
 	return &protocol.CheckFragmentsResponse{Checksums: checksums}, nil
 }
 
-func (s *Server) countOrphans(ctx context.Context, _ *rpc.Call, request *protocol.CountOrphansRequest) (rpc.Message, error) {
-	d, err := s.parseScan(request.DiskId, request.Cursor)
+func (s *Server) countOrphans(
+	ctx context.Context, _ *rpc.Call, d *disk, request *protocol.CountOrphansRequest,
+) (rpc.Message, error) {
+	err := validateCursor(request.Cursor)
 	if err != nil {
 		return nil, err
 	}
-	ids, cursor, err := d.store.Load().ScanFragments(request.Cursor, protocol.MaxBatchFragments)
+	ids, cursor, err := d.store.ScanFragments(request.Cursor, protocol.MaxBatchFragments)
 	if err != nil {
 		return nil, err
 	}
 	var orphanCount atomic.Uint64
-	err = fetchVerdicts(ctx, s.options.Router, request.DiskId, d.storeID.Load(), ids, func(answers []answer) {
+	err = fetchVerdicts(ctx, s.options.Router, request.DiskId, d.store.ID(), ids, func(answers []answer) {
 		for _, a := range answers {
 			if a.verdict != protocol.Verdict_VERDICT_KEEP {
 				orphanCount.Add(1)

@@ -212,21 +212,21 @@ func (c *testCluster) setVerdict(verdict protocol.Verdict, fragments ...testFrag
 
 // testNode is a storage server and a client of it. Disk IDs count from 1 in the order of registration.
 type testNode struct {
-	cluster   *testCluster
-	name      string
-	diskPaths []string
-	memory    *filesystem.Memory
-	router    *routing.Router
-	registry  *prometheus.Registry
-	server    *Server
-	stop      func()
-	pools     map[string]*rpc.Pool
+	cluster  *testCluster
+	name     string
+	disks    []DiskConfig
+	memory   *filesystem.Memory
+	router   *routing.Router
+	registry *prometheus.Registry
+	server   *Server
+	stop     func()
+	pools    map[string]*rpc.Pool
 }
 
 func (c *testCluster) startNode(name string, diskCount int) *testNode {
 	n := &testNode{cluster: c, name: name, memory: filesystem.NewMemory(), pools: map[string]*rpc.Pool{}}
 	for i := range diskCount {
-		n.diskPaths = append(n.diskPaths, fmt.Sprintf("/disk-%d", i+1))
+		n.disks = append(n.disks, DiskConfig{Path: fmt.Sprintf("/disk-%d", i+1)})
 	}
 	for _, keyID := range []string{protocol.NodeKeyID, "admin", "reader", "writer"} {
 		n.pools[keyID] = rpc.NewPool(rpc.PoolOptions{ClusterID: testClusterID, Credential: rpc.Credential{KeyID: keyID, Secret: testSecret}, Network: c.network.Host("client")})
@@ -254,7 +254,7 @@ func (n *testNode) start() error {
 	require.NoError(t, err)
 	n.router, n.registry = router, prometheus.NewRegistry()
 	server, err := Start(t.Context(), Options{
-		Node: &protocol.Node{Name: n.name, Address: n.name, Machine: n.name, Role: protocol.Role_ROLE_STORAGE}, DiskPaths: n.diskPaths,
+		Node: &protocol.Node{Name: n.name, Address: n.name, Machine: n.name, Role: protocol.Role_ROLE_STORAGE}, Disks: n.disks,
 		FS: n.memory, ClusterID: testClusterID, Router: router, Server: rpcServer, Agent: nodeAgent, Registerer: n.registry,
 	})
 	n.server, n.stop = server, sync.OnceFunc(func() {

@@ -11,25 +11,24 @@ import (
 // maxListedPageCount bounds the index pages that one LIST_FRAGMENTS reads.
 const maxListedPageCount = 32
 
-// parseScan checks the cursor of a scan, and returns its disk.
-func (s *Server) parseScan(diskID uint32, cursor []byte) (*disk, error) {
+func validateCursor(cursor []byte) error {
 	if len(cursor) != 0 && len(cursor) != protocol.FragmentIDSize {
-		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 			"cursor has %d bytes, expected 0 or %d", len(cursor), protocol.FragmentIDSize)
 	}
-	return s.findDisk(s.options.Router.View(), diskID)
+	return nil
 }
 
 func (s *Server) listFragments(
-	_ context.Context, _ *rpc.Call, request *protocol.ListFragmentsRequest,
+	_ context.Context, _ *rpc.Call, d *disk, request *protocol.ListFragmentsRequest,
 ) (rpc.Message, error) {
-	d, err := s.parseScan(request.DiskId, request.Cursor)
+	err := validateCursor(request.Cursor)
 	if err != nil {
 		return nil, err
 	}
 	response := &protocol.ListFragmentsResponse{Cursor: request.Cursor}
 	for range maxListedPageCount {
-		err = s.appendFragmentPage(response, d.store.Load(), request.ShardId)
+		err = s.appendFragmentPage(response, d.store, request.ShardId)
 		if err != nil {
 			return nil, err
 		}

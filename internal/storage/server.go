@@ -25,23 +25,25 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-// registrationRetryDelay follows a refusal by the control leader.
-const registrationRetryDelay = 10 * time.Second
+const (
+	// Start waits this long for the disks, so that a restart normally needs one registration.
+	maxStartDelay = 3 * time.Second
+	// For this long after Start, a disk that is still opening keeps the server from being ready.
+	maxReadinessDelay = 30 * time.Second
+)
+
+var errCopiedStore = errors.New("one is a copy of the other")
 
 // Options are the dependencies of a Server.
 type Options struct {
 	// Node has the name, address and failure domains to register.
 	Node      *protocol.Node
-	DiskPaths []string
-	// MountedPaths holds the DiskPaths that are never created, so that a disk which is not mounted stays offline.
-	MountedPaths []string
-	FS           filesystem.FS
-	ClusterID    string
-	Router       *routing.Router
-	Server       *rpc.Server
-	Agent        *agent.Agent
-	// DiskClasses overrides the detected class of some DiskPaths.
-	DiskClasses map[string]protocol.DiskClass
+	Disks     []DiskConfig
+	FS        filesystem.FS
+	ClusterID string
+	Router    *routing.Router
+	Server    *rpc.Server
+	Agent     *agent.Agent
 	// WallClock schedules scrubs across restarts. It defaults to time.Now.
 	WallClock  func() time.Time
 	Logger     *slog.Logger
@@ -51,181 +53,180 @@ type Options struct {
 // Server is a running storage server.
 type Server struct {
 	options   Options
-	disks     []*disk
 	rebuilder *rebuilder
 	copies    *admission.Queue
 	readRates readRates
 	cache     *fragmentCache
+	startTime time.Time
+	ctx       context.Context
 	cancel    context.CancelFunc
 	running   sync.WaitGroup
 	// isRefused is set while the control leader refuses the registration.
 	isRefused atomic.Bool
+	// diskChanges wakes the registrar.
+	diskChanges chan struct{}
+
+	// mutex serializes the changes of slots and of their disks, and guards closeErr.
+	mutex sync.Mutex
+	// slots points to an immutable slice.
+	slots    atomic.Pointer[[]*diskSlot]
+	closeErr error
 }
 
-// Start recovers the disks and serves them; registration continues in the
-// background until ctx ends. A disk that cannot be opened is logged and left
-// offline. Start fails if that is every disk.
+// Start serves each disk once it is open. Opening and registration continue in the background until ctx ends.
+// Start fails if two disks hold one store, or if every disk is mounted and promptly fails to open.
 func Start(ctx context.Context, options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.WallClock == nil {
 		options.WallClock = time.Now
 	}
 	s := &Server{options: options, rebuilder: newRebuilder(options.Router), copies: newCopyQueue()}
-	if err := s.openDisks(); err != nil {
-		return nil, err
+	s.startTime = time.Now()
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	s.diskChanges = make(chan struct{}, 1)
+	s.slots.Store(new([]*diskSlot))
+	err := s.SetDisks(options.Disks)
+	if err == nil {
+		err = s.waitForFirstAttempts()
 	}
-	ctx, s.cancel = context.WithCancel(ctx)
-	for _, d := range s.disks {
-		d.registerMetrics()
-		s.running.Go(func() { d.supervise(ctx) })
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
 	s.cache = newFragmentCache(options.Router, options.Registerer)
 	s.registerHandlers()
-	rpc.Handle(options.Server, protocol.Method_COPY_FRAGMENTS, rpc.AccessNode, s.copyFragments)
-	s.running.Go(func() { s.register(ctx) })
+	s.running.Go(func() { (&registrar{server: s}).run(s.ctx) })
 	return s, nil
 }
 
-func (s *Server) openDisks() error {
-	paths := s.options.DiskPaths
-	if len(paths) == 0 || len(slices.Compact(slices.Sorted(slices.Values(paths)))) != len(paths) {
+func (s *Server) waitForFirstAttempts() error {
+	var failures []error
+	for _, slot := range s.getSlots() {
+		_ = async.WaitForSignal(s.ctx, slot.firstAttemptDone, maxStartDelay-time.Since(s.startTime))
+		reason := slot.closedReason.Load()
+		switch {
+		case reason == nil:
+		case errors.Is(*reason, errCopiedStore):
+			return *reason
+		case !errors.Is(*reason, errOpening) && !errors.Is(*reason, errNotMounted) && !errors.Is(*reason, errDrained):
+			failures = append(failures, *reason)
+		}
+	}
+	if len(failures) < len(s.getSlots()) {
+		return nil
+	}
+	return errors.Join(failures...)
+}
+
+func (s *Server) getSlots() []*diskSlot { return *s.slots.Load() }
+
+// SetDisks replaces the server's directories. It does not wait for any of them to open or close,
+// and does not interrupt those whose configuration is unchanged.
+func (s *Server) SetDisks(configs []DiskConfig) error {
+	var paths []string
+	for _, config := range configs {
+		paths = append(paths, config.Path)
+	}
+	if (len(paths) == 0) || (len(slices.Compact(slices.Sorted(slices.Values(paths)))) != len(paths)) {
 		return fmt.Errorf("disk paths are %q, expected one or more distinct directories", paths)
 	}
-	openErrors := make([]error, len(paths))
-	var opening sync.WaitGroup
-	for i, path := range paths {
-		d := newDisk(&s.options, path)
-		s.disks = append(s.disks, d)
-		opening.Go(func() {
-			d.readMountPoint()
-			openErrors[i] = d.open()
-		})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil {
+		return errStopping
 	}
-	opening.Wait()
-	if !slices.Contains(openErrors, nil) {
-		return errors.Join(openErrors...)
+	keptSlots := map[DiskConfig]*diskSlot{}
+	for _, slot := range s.getSlots() {
+		if slices.Contains(configs, slot.config) {
+			keptSlots[slot.config] = slot
+		} else {
+			slot.cancel()
+			s.options.Registerer.Unregister(slot.metrics)
+		}
 	}
-	pathByStoreID := map[uint64]string{}
-	for i, d := range s.disks {
-		if openErrors[i] != nil {
-			d.logger.Error("the disk is offline", "error", openErrors[i])
-			continue
+	slots := make([]*diskSlot, len(configs))
+	for index, config := range configs {
+		slots[index] = keptSlots[config]
+		if slots[index] == nil {
+			slots[index] = s.startSlot(config)
 		}
-		d.storeID.Store(d.store.Load().ID())
-		if original, isCopy := pathByStoreID[d.storeID.Load()]; isCopy {
-			return errors.Join(fmt.Errorf("disks %s and %s have the same store ID, so one is a copy of the other", original, d.path), s.closeDisks())
+	}
+	s.slots.Store(&slots)
+	async.Notify(s.diskChanges)
+	return nil
+}
+
+func (s *Server) startSlot(config DiskConfig) *diskSlot {
+	ctx, cancel := context.WithCancel(s.ctx)
+	slot := newDiskSlot(s, config)
+	slot.cancel = cancel
+	slot.metrics = slot.newMetrics()
+	s.options.Registerer.MustRegister(slot.metrics)
+	stopped := make(chan error, 1)
+	go func() { stopped <- slot.superviseDisks(ctx) }()
+	s.running.Go(func() {
+		err := slot.runWatchdog(ctx, stopped)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.ctx.Err() != nil {
+			s.closeErr = errors.Join(s.closeErr, err)
+		} else if err != nil {
+			slot.logger.Warn("cannot close the disk", "error", err)
 		}
-		pathByStoreID[d.storeID.Load()] = d.path
+	})
+	return slot
+}
+
+// installDisk makes d its slot's current disk, unless another slot has the same store open.
+func (s *Server) installDisk(d *disk) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	original := s.findOpenStore(d.store.ID())
+	if original != nil {
+		return fmt.Errorf("disks %s and %s have the same store ID, so %w",
+			original.config.Path, d.config.Path, errCopiedStore)
+	}
+	d.current.Store(d)
+	d.closedReason.Store(nil)
+	async.Notify(s.diskChanges)
+	return nil
+}
+
+func (s *Server) findOpenStore(storeID uint64) *disk {
+	for _, slot := range s.getSlots() {
+		d := slot.current.Load()
+		if (d != nil) && (d.store.ID() == storeID) && (slot.closedReason.Load() == nil) {
+			return d
+		}
 	}
 	return nil
 }
 
-func (s *Server) closeDisks() error {
-	var err error
-	for _, d := range s.disks {
-		if store := d.store.Load(); store != nil {
-			err = errors.Join(err, store.Close())
-		}
-	}
-	return err
-}
-
-// Close stops the background work and closes the disks. Later requests fail with DISK_OFFLINE.
+// Close stops the background work and closes the disks, without waiting for a hung one.
+// Later requests fail with DISK_OFFLINE.
 func (s *Server) Close() error {
+	s.mutex.Lock()
 	s.cancel()
+	s.mutex.Unlock()
 	s.running.Wait()
-	return s.closeDisks()
+	return s.closeErr
 }
 
-// IsReady reports whether a disk is online and the map, possibly a cached one, lists every disk that is.
+// IsReady reports whether a disk is usable or drained, and the map, possibly a cached one, lists every usable disk.
 func (s *Server) IsReady() bool {
-	view, isReady := s.options.Router.View(), false
-	for _, d := range s.disks {
-		if d.isOnline() {
-			if d.findRecord(view) == nil {
-				return false
-			}
-			isReady = true
+	view := s.options.Router.View()
+	isReady := false
+	for _, slot := range s.getSlots() {
+		d, err := slot.getUsableDisk()
+		isStarting := errors.Is(err, errOpening) && (time.Since(s.startTime) < maxReadinessDelay)
+		if isStarting || ((d != nil) && (d.findRecord(view) == nil)) {
+			return false
 		}
+		isReady = isReady || (d != nil) || errors.Is(err, errDrained)
 	}
 	return isReady && !s.isRefused.Load()
 }
 
-// register announces the node and then starts its heartbeats.
-// It repeats that after each recovery of the metadata, which may have lost the registration.
-func (s *Server) register(ctx context.Context) {
-	for {
-		records := make([]*protocol.Disk, len(s.disks))
-		for i, d := range s.disks {
-			stats := d.getStats()
-			records[i] = &protocol.Disk{
-				Path: d.path, MountPoint: d.mountPoint, StoreId: d.storeID.Load(), Class: d.getClass(),
-				CapacityBytes: stats.CapacityBytes, FreeBytes: stats.FreeBytes, StoredBytes: stats.StoredBytes,
-			}
-		}
-		response, err := s.options.Agent.Register(ctx, s.options.Node, records)
-		s.isRefused.Store(err != nil)
-		if err == nil {
-			s.closeUnmountedDisks(response)
-			s.startHeartbeats(response)
-			err = s.waitUntilUnregistered(ctx, response.Epoch)
-		}
-		if err == nil {
-			continue
-		}
-		if ctx.Err() == nil {
-			s.options.Logger.Error("cannot register with the cluster", "error", err)
-		}
-		if async.Sleep(ctx, registrationRetryDelay) != nil {
-			return
-		}
-	}
-}
-
-// waitUntilUnregistered returns nil once the map's epoch jumps as it does in a recovery, or a disk needs a new ID.
-// Otherwise it returns the error of ctx.
-func (s *Server) waitUntilUnregistered(ctx context.Context, knownEpoch uint64) error {
-	mapChanges, unsubscribe := s.options.Router.Subscribe()
-	defer unsubscribe()
-	for {
-		view := s.options.Router.View()
-		needsNewID := slices.ContainsFunc(s.disks, func(d *disk) bool { return d.findRecord(view).NeedsNewID() })
-		if needsNewID || view.MayBeRecoveredSince(knownEpoch) {
-			return nil
-		}
-		knownEpoch = view.Epoch()
-		select {
-		case <-mapChanges:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-// startHeartbeats reports the registered disks, and each directory that neither opened nor has a disk in the map.
-func (s *Server) startHeartbeats(registration *protocol.RegisterNodeResponse) {
-	var missingDisks []*protocol.DiskReport
-	for _, d := range s.disks {
-		isListed := slices.ContainsFunc(s.options.Router.View().Disks(), func(record *protocol.Disk) bool {
-			isRemoved := record.State == protocol.State_STATE_REMOVED
-			return record.NodeId == registration.NodeId && record.Path == d.path && !isRemoved
-		})
-		if d.storeID.Load() == 0 && !isListed {
-			missingDisks = append(missingDisks, &protocol.DiskReport{Path: d.path, IsOffline: true})
-		}
-	}
-	diskIDs := registration.DiskIds[:min(len(registration.DiskIds), len(s.disks))]
-	s.options.Agent.StartHeartbeats(registration.NodeId, func(heartbeat *protocol.HeartbeatRequest) {
-		for index, diskID := range diskIDs {
-			if diskID != 0 {
-				heartbeat.Disks = append(heartbeat.Disks, s.disks[index].newReport(diskID))
-			}
-		}
-		heartbeat.Disks = append(heartbeat.Disks, missingDisks...)
-	})
-}
-
-// findDisk returns the disk that the map knows as diskID, if it has a store.
+// findDisk returns the disk that the map knows as diskID, if its store is open.
 func (s *Server) findDisk(view *clustermap.View, diskID uint32) (*disk, error) {
 	name := s.options.Node.Name
 	if view == nil || view.NodeByDisk(diskID).GetName() != name {
@@ -236,10 +237,10 @@ func (s *Server) findDisk(view *clustermap.View, diskID uint32) (*disk, error) {
 	if record.State == protocol.State_STATE_REMOVED {
 		return nil, protocol.Errorf(protocol.Code_DISK_OFFLINE, "disk %d of node %s has been removed", diskID, name)
 	}
-	for _, d := range s.disks {
-		if record.StoreId != 0 && d.storeID.Load() == record.StoreId {
-			return d, nil
-		}
+	d := s.findOpenStore(record.StoreId)
+	if d == nil {
+		return nil, protocol.Errorf(protocol.Code_DISK_OFFLINE,
+			"disk %d of node %s has failed, has been replaced or is not open yet", diskID, name)
 	}
-	return nil, protocol.Errorf(protocol.Code_DISK_OFFLINE, "disk %d of node %s has been replaced or could not be opened", diskID, name)
+	return d, nil
 }

@@ -85,7 +85,7 @@ func TestInvalidRequests(t *testing.T) {
 			{Method: protocol.Method_WRITE_FRAGMENT},
 			{Method: protocol.Method_READ_FRAGMENT},
 			{Method: protocol.Method_REBUILD_FRAGMENTS},
-			{Method: protocol.Method_COPY_FRAGMENTS},
+			{Method: protocol.Method_COPY_FRAGMENTS, Message: &protocol.CopyFragmentsRequest{DiskId: 1}},
 			newTestFragment(1, 0, 0).newWrite(),
 			{Method: protocol.Method_DELETE_FRAGMENTS, Message: &protocol.DeleteFragmentsRequest{DiskId: 1, FragmentIds: []byte{1}}},
 			{Method: protocol.Method_CHECK_FRAGMENTS, Message: &protocol.CheckFragmentsRequest{DiskId: 1, FragmentIds: tooManyIDs}},
@@ -139,7 +139,7 @@ func TestUnusableDisksDoNotStopOthers(t *testing.T) {
 		})
 
 		n.stop()
-		n.diskPaths = []string{"/disk-2"}
+		n.disks = n.disks[1:2]
 		require.ErrorContains(t, n.start(), "no FORMAT file")
 	})
 }
@@ -156,7 +156,7 @@ func TestCorruptIndexIsRebuiltWhileRunning(t *testing.T) {
 		corruptFiles(t, n.memory, "/disk-1/index", fragments[250].table)
 		require.NoError(t, n.start())
 		n.requireCode(protocol.Code_DISK_OFFLINE, "reader", fragments[250].newRead())
-		time.Sleep(2 * minReopenInterval)
+		time.Sleep(2 * minReopenDelay)
 		n.requirePresent(fragments...)
 	})
 }
