@@ -67,10 +67,12 @@ func (f *osFile) GetDescriptor() int { return f.descriptor }
 var openNullDevice = sync.OnceValues(func() (int, error) { return unix.Open(os.DevNull, unix.O_WRONLY|unix.O_CLOEXEC, 0) })
 
 func (f *osFile) StartReadAhead(offset, length int64) {
-	// The kernel truncates each advice to the device's readahead size, which is at least this by default.
-	const adviceBytes = 128 << 10
-	for end := offset + length; offset < end; offset += adviceBytes {
-		_ = unix.Fadvise(f.descriptor, offset, min(adviceBytes, end-offset), unix.FADV_WILLNEED)
+	// The kernel truncates an advice to a limit of the device, which is at least stepBytes by default. So each
+	// advice covers the rest of its chunk, and has no effect if the previous one was not truncated.
+	const stepBytes, chunkBytes = 128 << 10, 1 << 20
+	for start := int64(0); start < length; start += stepBytes {
+		adviceBytes := min(chunkBytes-start%chunkBytes, length-start)
+		_ = unix.Fadvise(f.descriptor, offset+start, adviceBytes, unix.FADV_WILLNEED)
 	}
 }
 

@@ -115,7 +115,7 @@ type ReadFragmentRequest struct {
 	UseCache bool `protobuf:"varint,6,opt,name=use_cache,json=useCache,proto3" json:"use_cache,omitempty"`
 	// The read counts toward a hard disk's share of background time.
 	IsBackground bool `protobuf:"varint,60,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
-	// The client can read another fragment at the same cost, so the reply may be is_busy.
+	// The client can read another fragment at the same cost, so the reply may have a queue_length.
 	HasAlternative bool `protobuf:"varint,61,opt,name=has_alternative,json=hasAlternative,proto3" json:"has_alternative,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -215,8 +215,8 @@ type ReadFragmentResponse struct {
 	CopyCount uint32 `protobuf:"varint,2,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
 	// The reply has no table and no payload: the client should repeat the read at a cache.
 	IsRedirect bool `protobuf:"varint,3,opt,name=is_redirect,json=isRedirect,proto3" json:"is_redirect,omitempty"`
-	// The reply has no table and no payload, because the read would have to queue at a hard disk.
-	IsBusy        bool `protobuf:"varint,60,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	// If positive, the reply has no table and no payload, because the read would wait for so many seeks of a hard disk.
+	QueueLength   uint32 `protobuf:"varint,60,opt,name=queue_length,json=queueLength,proto3" json:"queue_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,11 +272,11 @@ func (x *ReadFragmentResponse) GetIsRedirect() bool {
 	return false
 }
 
-func (x *ReadFragmentResponse) GetIsBusy() bool {
+func (x *ReadFragmentResponse) GetQueueLength() uint32 {
 	if x != nil {
-		return x.IsBusy
+		return x.QueueLength
 	}
-	return false
+	return 0
 }
 
 // DeleteFragmentsRequest is acknowledged once the deletes are durable. Absent fragments are ignored.
@@ -987,14 +987,14 @@ const file_storage_proto_rawDesc = "" +
 	"copy_count\x18\x05 \x01(\rR\tcopyCount\x12\x1b\n" +
 	"\tuse_cache\x18\x06 \x01(\bR\buseCache\x12#\n" +
 	"\ris_background\x18< \x01(\bR\fisBackground\x12'\n" +
-	"\x0fhas_alternative\x18= \x01(\bR\x0ehasAlternative\"\x96\x01\n" +
+	"\x0fhas_alternative\x18= \x01(\bR\x0ehasAlternative\"\xa0\x01\n" +
 	"\x14ReadFragmentResponse\x12%\n" +
 	"\x0echecksum_table\x18\x01 \x01(\fR\rchecksumTable\x12\x1d\n" +
 	"\n" +
 	"copy_count\x18\x02 \x01(\rR\tcopyCount\x12\x1f\n" +
 	"\vis_redirect\x18\x03 \x01(\bR\n" +
-	"isRedirect\x12\x17\n" +
-	"\ais_busy\x18< \x01(\bR\x06isBusy\"T\n" +
+	"isRedirect\x12!\n" +
+	"\fqueue_length\x18< \x01(\rR\vqueueLength\"T\n" +
 	"\x16DeleteFragmentsRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12!\n" +
 	"\ffragment_ids\x18\x02 \x01(\fR\vfragmentIds\"t\n" +

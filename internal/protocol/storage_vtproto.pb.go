@@ -84,7 +84,7 @@ func (m *ReadFragmentResponse) CloneVT() *ReadFragmentResponse {
 	r := new(ReadFragmentResponse)
 	r.CopyCount = m.CopyCount
 	r.IsRedirect = m.IsRedirect
-	r.IsBusy = m.IsBusy
+	r.QueueLength = m.QueueLength
 	if rhs := m.ChecksumTable; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -470,7 +470,7 @@ func (this *ReadFragmentResponse) EqualVT(that *ReadFragmentResponse) bool {
 	if this.IsRedirect != that.IsRedirect {
 		return false
 	}
-	if this.IsBusy != that.IsBusy {
+	if this.QueueLength != that.QueueLength {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1000,13 +1000,8 @@ func (m *ReadFragmentResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsBusy {
-		i--
-		if m.IsBusy {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.QueueLength != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueLength))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -1756,8 +1751,8 @@ func (m *ReadFragmentResponse) SizeVT() (n int) {
 	if m.IsRedirect {
 		n += 2
 	}
-	if m.IsBusy {
-		n += 3
+	if m.QueueLength != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueLength))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2485,9 +2480,9 @@ func (m *ReadFragmentResponse) UnmarshalVT(dAtA []byte) error {
 			m.IsRedirect = bool(v != 0)
 		case 60:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsBusy", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueLength", wireType)
 			}
-			var v int
+			m.QueueLength = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2497,12 +2492,11 @@ func (m *ReadFragmentResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.QueueLength |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

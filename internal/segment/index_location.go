@@ -26,8 +26,18 @@ type indexLink struct {
 	CheckpointIDs []uint64 `json:"checkpoint_ids"`
 }
 
-// FormatIndexName returns the name of a store's directory in Options.IndexParent.
-func FormatIndexName(storeID uint64) string { return fmt.Sprintf("%016x", storeID) }
+// formatIndexName returns the name of a store's directory in Options.IndexParent.
+func formatIndexName(storeID uint64) string { return fmt.Sprintf("%016x", storeID) }
+
+// RemoveExternalIndex removes a store's index from indexParent, if it is there. It fails if the store is open.
+func RemoveExternalIndex(fileSystem vfs.FS, indexParent string, storeID uint64) error {
+	directory := fileSystem.PathJoin(indexParent, formatIndexName(storeID))
+	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, lockName))
+	if err != nil {
+		return ignoreNotExist(err)
+	}
+	return errors.Join(fileSystem.RemoveAll(directory), lock.Close())
+}
 
 func (s *Store) isIndexExternal() bool { return s.indexPath != s.joinPath(indexDirectory) }
 
@@ -61,7 +71,7 @@ func (s *Store) lockIndexTarget() string {
 		return s.joinPath(indexDirectory)
 	}
 	fileSystem := s.options.FS
-	directory := fileSystem.PathJoin(s.options.IndexParent, FormatIndexName(s.ID()))
+	directory := fileSystem.PathJoin(s.options.IndexParent, formatIndexName(s.ID()))
 	err := filesystem.CreateDirectory(fileSystem, directory)
 	if err == nil {
 		s.indexLock, err = fileSystem.Lock(fileSystem.PathJoin(directory, lockName))
@@ -117,6 +127,10 @@ func (s *Store) readIndexLink() (*indexLink, error) {
 	if isIntact && link.Version > indexLinkVersion {
 		return nil, fmt.Errorf("%s has version %d, and this program supports versions up to %d",
 			indexLinkName, link.Version, indexLinkVersion)
+	}
+	parent := s.options.FS.PathDir(s.options.FS.PathDir(link.Directory))
+	if slices.Contains(s.options.OfflineIndexParents, parent) {
+		return nil, nil
 	}
 	_, err := s.options.FS.Stat(link.Directory)
 	if isIntact && link.Directory != "" && err == nil {

@@ -36,6 +36,8 @@ func (s *Store) CheckDirectory() {
 // ProbeDevice overwrites and syncs one page, so that an idle disk meets the faults of a busy one.
 // An I/O error fails the store.
 func (s *Store) ProbeDevice() {
+	s.activeSyncCount.Add(1)
+	defer s.activeSyncCount.Add(-1)
 	file, err := s.options.FS.OpenDataFile(s.joinPath(ballastName))
 	if err == nil {
 		err = errors.Join(file.WriteVectorAt([][]byte{zeroPage[:]}, 0), file.SyncData(), file.Close())

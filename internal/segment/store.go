@@ -47,6 +47,8 @@ type Options struct {
 	Background *admission.TimeLimiter
 	// IndexParent, if set, is a directory on a faster device in which stores keep their indexes while it works.
 	IndexParent string
+	// An index in one of OfflineIndexParents is rebuilt without an access to it, which could block.
+	OfflineIndexParents []string
 }
 
 // Store is the fragment store of one disk. Its methods may be called

@@ -30,6 +30,8 @@ type disk struct {
 	refusals chan error
 	// measuredStats has the latest sizes of the file system. Heartbeats and scrapes must not wait for a system call.
 	measuredStats atomic.Pointer[segment.Stats]
+	// readQueueLength is the part of getQueueLength that foreground reads cause.
+	readQueueLength atomic.Int32
 }
 
 func newDisk(slot *diskSlot, store *segment.Store, mountPoint string) *disk {
@@ -89,6 +91,7 @@ func (d *disk) runUntilFailure(ctx context.Context) (failure, closeErr error) {
 	running.Go(func() { newCollector(d, d.store).run(workCtx) })
 	running.Go(func() { newScrubber(d, d.store).run(workCtx) })
 	running.Go(func() { d.runProbes(workCtx) })
+	running.Go(func() { d.removeObsoleteIndexes(workCtx) })
 	select {
 	case <-ctx.Done():
 	case <-d.store.Done():

@@ -15,19 +15,22 @@ var classesByMedium = map[filesystem.Medium]protocol.DiskClass{
 }
 
 // detectClass precedes each opening of the store, since another device may have been mounted at the path.
-func (s *diskSlot) detectClass() {
-	class := s.config.Class
-	if !s.config.HasClass {
-		class = classesByMedium[s.options.FS.DetectMedium(s.config.Path)]
+func (s *diskSlot) detectClass() { s.class.Store(int32(s.readClass())) }
+
+func (s *diskSlot) readClass() protocol.DiskClass {
+	if s.config.HasClass {
+		return s.config.Class
 	}
-	s.class.Store(int32(class))
+	return classesByMedium[s.options.FS.DetectMedium(s.config.Path)]
 }
+
+func (s *diskSlot) isHardDisk() bool { return s.getClass() == protocol.DiskClass_DISK_CLASS_HDD }
 
 func (s *diskSlot) getClass() protocol.DiskClass { return protocol.DiskClass(s.class.Load()) }
 
 // getBackgroundLimiter returns nil, which sets no limit, unless the disk is a hard disk.
 func (s *diskSlot) getBackgroundLimiter() *admission.TimeLimiter {
-	if s.getClass() != protocol.DiskClass_DISK_CLASS_HDD {
+	if !s.isHardDisk() {
 		return nil
 	}
 	return s.hardDiskLimiter

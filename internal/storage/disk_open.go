@@ -126,8 +126,14 @@ func (s *diskSlot) openDisk(ctx context.Context, state directoryState) (*disk, e
 		return nil, err
 	}
 	s.detectClass()
+	indexParent, offlineIndexParents := s.chooseIndexParent(ctx)
+	// Flash that is only closing with the server must not cost an index.
+	if ctx.Err() != nil {
+		return nil, errStopping
+	}
 	store, err := segment.Open(segment.Options{
 		FS: s.fileSystem, Directory: s.config.Path, ClusterID: s.options.ClusterID, Logger: s.options.Logger,
+		Background: s.getBackgroundLimiter(), IndexParent: indexParent, OfflineIndexParents: offlineIndexParents,
 		OnRebuildProgress: func(doneCount, segmentCount int) error {
 			s.closedReason.Store(new(fmt.Errorf("%w: the index is rebuilt from %d of %d segments",
 				errOpening, doneCount, segmentCount)))

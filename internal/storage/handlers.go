@@ -63,12 +63,18 @@ func (d *disk) writeFragment(call *rpc.Call, id protocol.FragmentID, request *pr
 	fragment := segment.Fragment{
 		ID: id, ChecksumSeed: request.ChecksumSeed, ChecksumTable: request.ChecksumTable, Data: payload.Bytes,
 	}
-	d.store.Write(fragment, func(err error) {
+	done := func(err error) {
 		payload.Release()
 		if claimAnswer() {
 			answerCall(call, nil, err)
 		}
-	})
+	}
+	if d.isThrottled(call, request.IsBackground) {
+		ctx := call.Context()
+		go func() { done(d.writeInBackground(ctx, []segment.Fragment{fragment})) }()
+		return
+	}
+	d.store.Write(fragment, done)
 }
 
 func (s *Server) readFragment(call *rpc.Call, request *protocol.ReadFragmentRequest) {
@@ -94,6 +100,17 @@ func (s *Server) readFragment(call *rpc.Call, request *protocol.ReadFragmentRequ
 		call.Fail(err)
 		return
 	}
+	if request.HasAlternative {
+		response.QueueLength = d.getQueueLength()
+	}
+	if response.QueueLength > 0 {
+		call.Reply(response)
+		return
+	}
+	if d.isThrottled(call, request.IsBackground) {
+		go d.readFromDevice(call, key, response, d.hardDiskLimiter)
+		return
+	}
 	// Even a read that does not wait queues I/O, and the queue of a hung device fills up.
 	if (blocks.Count <= maxInlineBlockCount) && (d.readGate.getError() == nil) {
 		if table, data := d.store.ReadCached(id, blocks); data != nil {
@@ -102,17 +119,21 @@ func (s *Server) readFragment(call *rpc.Call, request *protocol.ReadFragmentRequ
 			return
 		}
 	}
-	go d.readFromDevice(call, key, response)
+	d.startDeviceRead(call, key, response)
 }
 
-func (d *disk) readFromDevice(call *rpc.Call, key readKey, response *protocol.ReadFragmentResponse) {
+// readFromDevice takes a nil limiter for a foreground read.
+func (d *disk) readFromDevice(
+	call *rpc.Call, key readKey, response *protocol.ReadFragmentResponse, limiter *admission.TimeLimiter,
+) {
 	claimAnswer := d.readGate.admitCall(call)
 	if claimAnswer == nil {
 		return
 	}
 	var cached *segment.CachedBlocks
 	var data *buffer.Buffer
-	err := d.reads.RunRequest(call.Context(), call, func(*admission.Slot) (err error) {
+	read := func(*admission.Slot) (err error) {
+		d.readAheadIfStreamed(key)
 		// The client verifies every block, so a large read need not pass through this process.
 		if (key.blocks.Count > maxInlineBlockCount) && call.CanSendFile() {
 			response.ChecksumTable, cached = d.store.Prefetch(key.fragmentID, key.blocks)
@@ -121,7 +142,9 @@ func (d *disk) readFromDevice(call *rpc.Call, key readKey, response *protocol.Re
 			response.ChecksumTable, data, err = d.store.Read(key.fragmentID, key.blocks)
 		}
 		return err
-	})
+	}
+	ctx := call.Context()
+	err := limiter.Run(ctx, func() error { return d.reads.RunRequest(ctx, call, read) })
 	switch {
 	case !claimAnswer():
 		data.Release()

@@ -26,7 +26,7 @@ type delayedImage struct {
 func mountImage(directory string, image *delayedImage) (*fuse.Server, error) {
 	root := &fs.Inode{}
 	return fs.Mount(directory, root, &fs.Options{
-		MountOptions: fuse.MountOptions{DirectMountStrict: true, MaxWrite: 1 << 20, Name: "harddisks"},
+		MountOptions: fuse.MountOptions{DirectMountStrict: true, DisableSplice: true, MaxWrite: 1 << 20},
 		OnAdd: func(ctx context.Context) {
 			root.AddChild(imageName, root.NewPersistentInode(ctx, image, fs.StableAttr{}), false)
 		},

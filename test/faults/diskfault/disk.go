@@ -14,7 +14,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
 )
 
-// MostlyUsedSuffix ends the path of a directory whose file system always reports 1 GiB, of which a fifth is free.
+// MostlyUsedSuffix ends the path of a directory whose file system always reports that a fifth of it is free.
 const MostlyUsedSuffix = "-mostly-used"
 
 // Rules describe the faults of a disk.
@@ -63,7 +63,6 @@ type faultyFS struct {
 func (f *faultyFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := f.FS.GetDiskUsage(path)
 	if strings.HasSuffix(path, MostlyUsedSuffix) {
-		usage.TotalBytes = 1 << 30
 		usage.AvailBytes = usage.TotalBytes / 5
 		usage.UsedBytes = usage.TotalBytes - usage.AvailBytes
 	}
