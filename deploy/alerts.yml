@@ -25,7 +25,7 @@ groups:
           summary: "{{ $value }} metadata replicas differ from another replica of their shard."
           description: "Run cpstore status, and follow 'Replicas have diverged' in docs/operations.md."
       - alert: CpstoreShardsUnderReplicated
-        expr: max(cpstore_cluster_under_replicated_shards) > 0
+        expr: max(cpstore_cluster_under_replicated_shards) > 0 unless max(cpstore_cluster_planned_down_nodes) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -67,14 +67,14 @@ groups:
           summary: "{{ $value }} recovered shards reclaim no space."
           description: "Finish the recovery procedure in docs/operations.md, which ends with cpstore confirm-recovery."
       - alert: CpstoreRepairStalled
-        expr: max(cpstore_cluster_degraded_stripes) > 0 and max(cpstore_cluster_degraded_stripes) >= max(cpstore_cluster_degraded_stripes offset 30m)
+        expr: max(cpstore_cluster_degraded_stripes) > 0 and max(cpstore_cluster_degraded_stripes) >= max(cpstore_cluster_degraded_stripes offset 30m) unless max(cpstore_cluster_planned_down_nodes) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} stripes are degraded, and the number is not falling."
           description: "Repair needs k+m machines with free space. Check capacity and repair_rate."
       - alert: CpstoreNodesDown
-        expr: max(cpstore_cluster_down_nodes) > 0
+        expr: max(cpstore_cluster_down_nodes) - (max(cpstore_cluster_planned_down_nodes) or vector(0)) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -41,11 +41,16 @@ func CreateKey(ctx context.Context, router *routing.Router, name string, isAdmin
 	for _, grant := range grants {
 		record.Grants = append(record.Grants, &protocol.Grant{Bucket: grant.Bucket, CanRead: grant.CanRead, CanWrite: grant.CanWrite})
 	}
-	epoch, err := changeMap(ctx, router, protocol.Method_CREATE_KEY, &protocol.CreateKeyRequest{Key: record})
+	view, err := router.WaitForView(ctx, 0)
 	if err != nil {
 		return Key{}, err
 	}
-	view, err := router.WaitForView(ctx, epoch)
+	request := &protocol.CreateKeyRequest{Key: record, KnownEpoch: view.Epoch()}
+	epoch, err := changeMap(ctx, router, protocol.Method_CREATE_KEY, request)
+	if err != nil {
+		return Key{}, err
+	}
+	view, err = router.WaitForView(ctx, epoch)
 	if err != nil {
 		return Key{}, fmt.Errorf("%w: read the new access key %s: %w", ErrOutcomeUnknown, record.Id, err)
 	}
@@ -54,7 +59,7 @@ func CreateKey(ctx context.Context, router *routing.Router, name string, isAdmin
 	return key, nil
 }
 
-// ListKeys returns every key, revoked ones included, sorted by ID.
+// ListKeys returns every key, recently revoked ones included, sorted by ID.
 func ListKeys(ctx context.Context, router *routing.Router) ([]Key, error) {
 	view, err := router.Refresh(ctx)
 	if err != nil {

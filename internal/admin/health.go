@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -77,9 +78,12 @@ func (s *Status) listProblems() (problems []string) {
 		problems = append(problems, divergence.String())
 	}
 	for _, mount := range s.MissingMounts {
-		problems = append(problems, mount.String())
+		if !s.holdsOnlyLostDisks(mount) {
+			problems = append(problems, mount.String())
+		}
 	}
-	addCount("offline disks", uint64(s.Capacity.OfflineDiskCount))
+	// A lost disk matters only until its stripes are rebuilt, and those count as degraded.
+	addCount("offline disks", uint64(s.Capacity.OfflineDiskCount-s.lostOfflineDiskCount))
 	addCount("draining disks", uint64(s.Repair.DrainingDiskCount))
 	addCount("under-replicated shards", uint64(s.UnderReplicatedShardCount))
 	addCount("shards without a leader", uint64(s.LeaderlessShardCount))
@@ -87,6 +91,17 @@ func (s *Status) listProblems() (problems []string) {
 	addCount("degraded stripes", s.DegradedStripeCount)
 	addCount("unreadable stripes", s.UnreadableStripeCount)
 	return problems
+}
+
+// holdsOnlyLostDisks reports whether a missing mount belongs to a storage server, and all its disks are lost.
+func (s *Status) holdsOnlyLostDisks(mount clustermap.MissingMount) bool {
+	view := clustermap.New(s.Details.Map)
+	node := view.NodeByName(mount.NodeName)
+	isAwaited := func(disk *protocol.Disk) bool {
+		isOnMount := (disk.NodeId == node.Id) && (disk.MountPoint == mount.MountPoint)
+		return isOnMount && (disk.State == protocol.State_STATE_ACTIVE)
+	}
+	return (node.Role == protocol.Role_ROLE_STORAGE) && !slices.ContainsFunc(view.Disks(), isAwaited)
 }
 
 // FormatStripeCount formats DegradedStripeCount or UnreadableStripeCount, and marks it if it is not final.

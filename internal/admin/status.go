@@ -40,6 +40,10 @@ type Status struct {
 	ReadOnlyShardCount uint32 `json:"read_only_shard_count"`
 	// BalancingShardCount counts the groups that move a replica for balance, which does not reduce their redundancy.
 	BalancingShardCount uint32 `json:"balancing_shard_count"`
+	// PlannedDownNodeCount counts the nodes of DownNodeCount that are in maintenance.
+	PlannedDownNodeCount int `json:"planned_down_node_count"`
+	// IsRebalancingPaused is set by an operator, and during any maintenance.
+	IsRebalancingPaused bool `json:"is_rebalancing_paused"`
 	// Divergences has an element for each metadata replica whose state differs from another's.
 	Divergences []Divergence `json:"divergences,omitempty"`
 	// MissingMounts has an element for each file system without which a node was started.
@@ -52,6 +56,8 @@ type Status struct {
 	Nodes []NodeStatus `json:"nodes"`
 	// Details is the control leader's reply, from which the other fields are computed.
 	Details *protocol.ClusterStatus `json:"-"`
+
+	lostOfflineDiskCount int
 }
 
 // Capacity describes the active disks. Disks that share a file system each count all of it.
@@ -108,6 +114,10 @@ type NodeStatus struct {
 	Disks          []DiskStatus `json:"disks,omitempty"`
 	// ClockSkewMs is how far the machine's clock is ahead of the median of all, or 0 if that is unknown.
 	ClockSkewMs int64 `json:"clock_skew_ms"`
+	// Version is empty while the node sends no heartbeats.
+	Version string `json:"version"`
+	// MaintenanceEnd is zero unless the node is in maintenance.
+	MaintenanceEnd time.Time `json:"maintenance_end,omitzero"`
 	// RecommendedSysctls has NAME=VALUE for each kernel setting that should change on the machine.
 	RecommendedSysctls []string `json:"recommended_sysctls,omitempty"`
 }
@@ -172,6 +182,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 			}
 		}
 	}
+	status.IsRebalancingPaused = clustermap.IsRebalancingPaused(view.Settings(), view.Nodes())
 	status.MissingMounts = view.ListMissingMounts()
 	disks := status.addDisks(view, drainedShardCounts)
 	for _, reported := range details.Nodes {
@@ -183,6 +194,13 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 		if reported.IsDown {
 			status.DownNodeCount++
 		}
+		var maintenanceEnd time.Time
+		if node.IsInMaintenance() {
+			maintenanceEnd = time.UnixMilli(node.MaintenanceEndUnixMs).UTC()
+		}
+		if reported.IsDown && node.IsInMaintenance() {
+			status.PlannedDownNodeCount++
+		}
 		if node.IsSlow {
 			status.SlowNodeCount++
 		}
@@ -191,7 +209,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 			ID: node.Id, Name: node.Name, Role: formatEnum(node.Role.String()), Address: node.Address, Machine: node.Machine, Rack: node.Rack,
 			State: formatEnum(node.State.String()), IsDown: reported.IsDown, HeartbeatAgeMs: reported.HeartbeatAgeMs,
 			ClockSkewMs: reported.ClockSkewMs, RecommendedSysctls: reported.RecommendedSysctls,
-			IsSlow:       node.IsSlow,
+			IsSlow: node.IsSlow, Version: reported.Version, MaintenanceEnd: maintenanceEnd,
 			ReplicaCount: replicaCounts[node.Id], LeaderCount: leaderCounts[node.Id], Disks: disks[node.Id],
 		})
 	}
@@ -302,6 +320,9 @@ func (s *Status) addDisk(disk *protocol.Disk, report *protocol.DiskReport) DiskS
 		s.Capacity.MaxDiskUsedRatio = max(s.Capacity.MaxDiskUsedRatio, ComputeUsedRatio(status.CapacityBytes, status.FreeBytes))
 	case protocol.State_STATE_LOST:
 		s.Repair.LostDiskCount++
+		if status.IsOffline {
+			s.lostOfflineDiskCount++
+		}
 	case protocol.State_STATE_DRAINING:
 		s.Repair.DrainingDiskCount++
 	}

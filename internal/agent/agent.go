@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -193,11 +192,17 @@ func (a *Agent) followMap(handle func(*clustermap.View)) {
 func (a *Agent) enforceRevocations() {
 	var checkedEpoch uint64
 	a.followMap(func(view *clustermap.View) {
-		if slices.ContainsFunc(view.Keys(), func(key *protocol.AccessKey) bool { return key.IsRevoked && key.Epoch > checkedEpoch }) {
-			a.options.Server.CloseConnections(func(keyID string) bool { return view.Key(keyID).GetIsRevoked() })
+		if view.MayHaveRevocationAfter(checkedEpoch) {
+			a.options.Server.CloseConnections(a.isKeyRevoked)
 		}
 		checkedEpoch = view.Epoch()
 	})
+}
+
+// isKeyRevoked takes the key of an authenticated connection. If the latest map lacks that key, it has dropped it.
+func (a *Agent) isKeyRevoked(keyID string) bool {
+	key := a.options.Router.View().Key(keyID)
+	return (keyID != protocol.NodeKeyID) && ((key == nil) || key.IsRevoked)
 }
 
 // sleepWithJitter sleeps for 0.8 to 1.2 times interval, which spreads out nodes that started together.

@@ -130,6 +130,7 @@ func (a *Agent) buildHeartbeat() *protocol.HeartbeatRequest {
 		source.fill(request)
 	}
 	request.ClockUnixMs = a.options.Clock.readMachineClock().UnixMilli()
+	request.Version = GetVersion()
 	request.RecommendedSysctls = a.recommendSysctls()
 	return request
 }

@@ -2,80 +2,79 @@ package cli
 
 import (
 	"context"
-	"errors"
-	"strconv"
+	"slices"
 	"strings"
+	"time"
 
-	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/curlew-genomics/cpstore/internal/admin"
-	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 )
 
-func (a *application) newDrainCommand() *cobra.Command {
-	const nextStep = "'cpstore status' shows it until it is empty and removed"
-	drainNode := &cobra.Command{
-		Use:   "node NAME",
-		Short: "Move everything off a server, then remove it",
-		Args:  cobra.ExactArgs(1),
+func (a *application) newMaintenanceCommand() *cobra.Command {
+	var duration time.Duration
+	start := &cobra.Command{
+		Use:   "start node|machine|rack NAME",
+		Short: "Rebuild nothing for these servers, and pause rebalancing",
+		Args:  cobra.ExactArgs(2),
 		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, arguments []string) error {
-			if err := admin.DrainNode(ctx, router, arguments[0]); err != nil {
-				return err
+			if duration < time.Second {
+				return newUsageError("--for is %s, expected at least 1s", duration)
 			}
-			return a.printResult(map[string]any{"node": arguments[0], "state": "draining"}, "draining node %s; %s", arguments[0], nextStep)
+			return a.setMaintenance(ctx, router, arguments, duration)
 		}),
 	}
-	drainDisk := &cobra.Command{
-		Use:   "disk ID",
-		Short: "Move everything off a disk, then remove it",
-		Args:  cobra.ExactArgs(1),
+	start.Flags().DurationVar(&duration, "for", 8*time.Hour, "end the maintenance after `DURATION` at the latest")
+	end := &cobra.Command{
+		Use:   "end node|machine|rack NAME",
+		Short: "End a maintenance",
+		Args:  cobra.ExactArgs(2),
 		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, arguments []string) error {
-			diskID, err := strconv.ParseUint(arguments[0], 10, 32)
-			if err != nil {
-				return newUsageError("invalid disk ID %q, expected a number from 'cpstore status'", arguments[0])
-			}
-			if err := admin.DrainDisk(ctx, router, uint32(diskID)); err != nil {
-				return err
-			}
-			return a.printResult(map[string]any{"disk_id": diskID, "state": "draining"}, "draining disk %d; %s", diskID, nextStep)
+			return a.setMaintenance(ctx, router, arguments, 0)
 		}),
 	}
-	return newParentCommand("drain", "Empty and remove a server or a disk, online and irreversibly", drainNode, drainDisk)
+	return newParentCommand("maintenance", "Take servers down without a rebuild of their data", start, end)
 }
 
-func (a *application) newSettingsCommand() *cobra.Command {
-	settings := config.NewFleetSettings()
-	flags := pflag.NewFlagSet("settings", pflag.ContinueOnError)
-	addSettingsFlags(flags, &settings)
-	command := &cobra.Command{
-		Use:   "settings",
-		Short: "Show the cluster's settings, or change those given as flags",
-		Args:  cobra.NoArgs,
-		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, _ []string) error {
-			var flagErr error
-			_, err := admin.UpdateSettings(ctx, router, func(current *protocol.Settings) {
-				flagErr = loadUnderFlags(flags, func() error {
-					settings = config.NewSettingsFromProto(current)
-					return nil
-				})
-				if flagErr == nil {
-					settings.CopyTo(current)
-				}
-			})
-			if err != nil || flagErr != nil {
-				return errors.Join(err, flagErr)
-			}
-			text, err := toml.Marshal(settings)
-			if err != nil {
-				return err
-			}
-			return a.printResult(settings, "%s", strings.TrimSpace(string(text)))
-		}),
+func (a *application) setMaintenance(
+	ctx context.Context, router *routing.Router, arguments []string, duration time.Duration,
+) error {
+	selector := admin.NodeSelector{Kind: arguments[0], Label: arguments[1]}
+	if !slices.Contains([]string{"node", "machine", "rack"}, selector.Kind) {
+		return newUsageError("invalid argument %q, expected node, machine or rack", selector.Kind)
 	}
-	command.Flags().AddFlagSet(flags)
-	return command
+	names, err := admin.SetMaintenance(ctx, router, selector, duration)
+	if err != nil {
+		return err
+	}
+	summary := "maintenance ended"
+	if duration > 0 {
+		summary = "in maintenance for " + duration.String()
+	}
+	result := map[string]any{"nodes": names, "is_in_maintenance": duration > 0}
+	return a.printResult(result, "%s: %s", summary, quoteText(strings.Join(names, " ")))
+}
+
+func (a *application) newRebalanceCommand() *cobra.Command {
+	newSubcommand := func(use, short, summary string, isPaused bool) *cobra.Command {
+		return &cobra.Command{
+			Use:   use,
+			Short: short,
+			Args:  cobra.NoArgs,
+			RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, _ []string) error {
+				_, err := admin.UpdateSettings(ctx, router, func(settings *protocol.Settings) {
+					settings.IsRebalancingPaused = isPaused
+				})
+				if err != nil {
+					return err
+				}
+				return a.printResult(map[string]bool{"is_rebalancing_paused": isPaused}, "%s", summary)
+			}),
+		}
+	}
+	pause := newSubcommand("pause", "Stop moving data for balance; repair continues", "rebalancing is paused", true)
+	resume := newSubcommand("resume", "Undo 'rebalance pause'", "rebalancing is resumed", false)
+	return newParentCommand("rebalance", "Pause or resume the balancing of disks and metadata replicas", pause, resume)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/agent"
 	"github.com/curlew-genomics/cpstore/internal/routing"
 )
 
@@ -63,7 +64,7 @@ func (a *application) newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "cpstore",
 		Short:         "An erasure-coded object store in which a write is fully visible or not at all",
-		Version:       getVersion(),
+		Version:       agent.GetVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
@@ -89,7 +90,9 @@ func (a *application) newRootCommand() *cobra.Command {
 	addGroup("Objects", a.newPutCommand(), a.newGetCommand(), a.newStatCommand(), a.newListCommand(), a.newRemoveCommand(),
 		a.newWaitCommand(), a.newResolveCommand(), a.newWriteIDCommand(), a.newBucketCommand())
 	addGroup("Runs", a.newPublishCommand(), a.newDownloadCommand())
-	addGroup("Administration", a.newStatusCommand(), a.newFsckCommand(), a.newLocateCommand(), a.newKeyCommand(), a.newDrainCommand(), a.newSettingsCommand(), a.newBenchCommand())
+	addGroup("Administration", a.newStatusCommand(), a.newFsckCommand(), a.newLocateCommand(), a.newKeyCommand(),
+		a.newDrainCommand(), a.newMaintenanceCommand(), a.newRebalanceCommand(), a.newSettingsCommand(),
+		a.newBenchCommand())
 	addGroup("Servers", append(a.newNodeCommands(), a.newDevCommand(), a.newInitCommand(), a.newStartCommand(),
 		a.newRecoverCommand(), a.newConfirmRecoveryCommand(), a.newForgetMountCommand())...)
 	root.AddCommand(a.newVersionCommand())

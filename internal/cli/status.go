@@ -46,7 +46,7 @@ func (a *application) newStatusCommand() *cobra.Command {
 func formatStatus(status *admin.Status) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tADDRESS\tRACK\tSTATE\tDETAILS")
+	fmt.Fprintln(table, "NODE\tADDRESS\tRACK\tVERSION\tSTATE\tDETAILS")
 	// Comparing lengths first puts storage-9 before storage-10.
 	slices.SortFunc(status.Nodes, func(a, b admin.NodeStatus) int {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
@@ -55,6 +55,9 @@ func formatStatus(status *admin.Status) string {
 		state, details := node.State, ""
 		if node.IsDown {
 			state += ", down"
+		}
+		if !node.MaintenanceEnd.IsZero() {
+			state += ", in maintenance until " + node.MaintenanceEnd.Format(time.RFC3339)
 		}
 		if node.IsSlow {
 			state += ", slow"
@@ -69,7 +72,8 @@ func formatStatus(status *admin.Status) string {
 		for _, disk := range node.Disks {
 			disks = append(disks, formatDisk(disk))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s%s\n", quoteText(node.Name), quoteText(node.Address), quoteText(node.Rack), state, details, strings.Join(disks, ", "))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s%s\n", quoteText(node.Name), quoteText(node.Address),
+			quoteText(node.Rack), quoteText(node.Version), state, details, strings.Join(disks, ", "))
 	}
 	table.Flush()
 	capacity, repair, reclamation := status.Capacity, status.Repair, status.Reclamation
@@ -99,6 +103,9 @@ func formatStatus(status *admin.Status) string {
 	}
 	fmt.Fprintf(&text, "repair:       %d fragments rebuilt, %s/s; %d disks lost, %d draining\n",
 		repair.RepairedFragmentCount, humanize.IBytes(uint64(repair.BytesPerSecond)), repair.LostDiskCount, repair.DrainingDiskCount)
+	if status.IsRebalancingPaused {
+		fmt.Fprintln(&text, "              rebalancing is paused")
+	}
 	fmt.Fprintf(&text, "reclamation:  %d deletes queued, %d fragments unconfirmed (oldest %.0f s)",
 		reclamation.QueuedDeleteCount, reclamation.UnconfirmedFragmentCount, reclamation.OldestUnconfirmedAgeSeconds)
 	fmt.Fprintf(&text, ", %s being freed", humanize.IBytes(reclamation.UnreclaimedBytes))

@@ -2,9 +2,10 @@ package cli
 
 import (
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/curlew-genomics/cpstore/internal/agent"
 )
 
 func (a *application) newVersionCommand() *cobra.Command {
@@ -14,14 +15,8 @@ func (a *application) newVersionCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
-			return a.printResult(map[string]string{"version": getVersion(), "go_version": runtime.Version(), "platform": platform},
-				"cpstore %s %s %s", getVersion(), runtime.Version(), platform)
+			return a.printResult(map[string]string{"version": agent.GetVersion(), "go_version": runtime.Version(), "platform": platform},
+				"cpstore %s %s %s", agent.GetVersion(), runtime.Version(), platform)
 		},
 	}
-}
-
-// getVersion returns what the go command derived from the module or from the checkout.
-func getVersion() string {
-	build, _ := debug.ReadBuildInfo()
-	return build.Main.Version
 }

@@ -23,8 +23,9 @@ type View struct {
 	nodeIDs   map[string]uint32
 	bucketIDs map[string]uint32
 	// prunedEpoch is ClusterMap.pruned_epoch.
-	prunedEpoch uint64
-	genesisID   uint64
+	prunedEpoch    uint64
+	prunedKeyEpoch uint64
+	genesisID      uint64
 }
 
 // New indexes a complete map and retains its records.
@@ -69,6 +70,11 @@ func (v *View) merge(delta *protocol.ClusterMap) *View {
 		next.buckets.records = PruneBuckets(next.buckets.records, next.prunedEpoch)
 		next.bucketIDs = indexNames(nil, next.buckets.records)
 	}
+	next.prunedKeyEpoch = max(v.prunedKeyEpoch, delta.PrunedKeyEpoch)
+	if next.prunedKeyEpoch > v.prunedKeyEpoch {
+		isPruned := func(key *protocol.AccessKey) bool { return key.IsRevoked && (key.Epoch <= next.prunedKeyEpoch) }
+		next.keys.records = slices.DeleteFunc(slices.Clone(next.keys.records), isPruned)
+	}
 	return next
 }
 
@@ -90,7 +96,7 @@ func (v *View) MayBeRecoveredSince(epoch uint64) bool { return epoch+RecoveryEpo
 // Delta returns the records that changed after afterEpoch, secrets included; 0 gives the complete map.
 // So does an afterEpoch that precedes a dropped tombstone. The caller owns the message and its slices, but not the records.
 func (v *View) Delta(afterEpoch uint64) *protocol.ClusterMap {
-	if afterEpoch < v.prunedEpoch {
+	if afterEpoch < max(v.prunedEpoch, v.prunedKeyEpoch) {
 		afterEpoch = 0
 	}
 	if v.MayBeRecoveredSince(afterEpoch) {
@@ -106,6 +112,8 @@ func (v *View) Delta(afterEpoch uint64) *protocol.ClusterMap {
 		Groups:      v.groups.listChanges(afterEpoch),
 		Buckets:     v.buckets.listChanges(afterEpoch),
 		Keys:        v.keys.listChanges(afterEpoch),
+
+		PrunedKeyEpoch: v.prunedKeyEpoch,
 	}
 	if afterEpoch == 0 || v.settings.GetEpoch() > afterEpoch {
 		delta.Settings = v.settings
@@ -197,5 +205,11 @@ func (v *View) Buckets() []*protocol.Bucket { return v.buckets.records }
 // Key returns the access key with the given ID, even if it is revoked.
 func (v *View) Key(id string) *protocol.AccessKey { return v.keys.get(id) }
 
-// Keys returns every access key, revoked ones included.
+// MayHaveRevocationAfter reports whether a key that was valid at epoch may be revoked or dropped in v.
+func (v *View) MayHaveRevocationAfter(epoch uint64) bool {
+	isRevokedLater := func(key *protocol.AccessKey) bool { return key.IsRevoked && (key.Epoch > epoch) }
+	return (v.prunedKeyEpoch > epoch) || slices.ContainsFunc(v.Keys(), isRevokedLater)
+}
+
+// Keys returns every access key, recently revoked ones included.
 func (v *View) Keys() []*protocol.AccessKey { return v.keys.records }

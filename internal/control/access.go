@@ -8,7 +8,10 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-const minSecretBytes, maxSecretBytes = 16, 128
+const (
+	minSecretBytes, maxSecretBytes = 16, 128
+	maxRevokedKeyCount             = 4096
+)
 
 // keyIDPattern excludes the separators of S3 credential scopes and of HTTP Basic.
 var keyIDPattern = regexp.MustCompile(`^[A-Za-z0-9_.-]{3,128}$`)
@@ -55,7 +58,8 @@ func (d *draft) createKey(key *protocol.AccessKey, nowUnixMs int64) error {
 		}
 		return nil
 	}
-	if err := d.checkAccessCapacity("access keys", len(d.Keys)+1, MaxKeyCount, created.SizeVT()); err != nil {
+	err := d.checkAccessCapacity(created)
+	if err != nil {
 		return err
 	}
 	created.CreatedUnixMs = nowUnixMs
@@ -72,6 +76,34 @@ func (d *draft) revokeKey(id string) error {
 	if key.IsAdmin && !slices.ContainsFunc(d.Keys, isOtherAdmin) {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "access key %q is the last administrator key; create another one first", id)
 	}
-	key.IsRevoked, key.Secret, key.Grants = true, "", nil
+	if !key.IsRevoked {
+		d.pruneRevokedKeys()
+		key.IsRevoked, key.Secret, key.Grants = true, "", nil
+	}
 	return nil
+}
+
+// pruneRevokedKeys drops the older half of the revoked keys once there are maxRevokedKeyCount.
+func (d *draft) pruneRevokedKeys() {
+	var revocationEpochs []uint64
+	for _, key := range d.base.Keys {
+		if key.IsRevoked {
+			revocationEpochs = append(revocationEpochs, key.Epoch)
+		}
+	}
+	if (len(revocationEpochs) < maxRevokedKeyCount) || (d.Settings.Revision == protocol.Revision0) {
+		return
+	}
+	slices.Sort(revocationEpochs)
+	d.PrunedKeyEpoch = revocationEpochs[len(revocationEpochs)-maxRevokedKeyCount/2-1]
+}
+
+// checkKeyRequestAge refuses a request that may be a duplicate of one whose key was revoked and dropped since.
+func (d *draft) checkKeyRequestAge(request *protocol.CreateKeyRequest) error {
+	if (request.KnownEpoch == 0) || (request.KnownEpoch >= d.PrunedKeyEpoch) {
+		return nil
+	}
+	return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+		"the request is based on epoch %d, but keys that were revoked up to epoch %d are forgotten",
+		request.KnownEpoch, d.PrunedKeyEpoch)
 }

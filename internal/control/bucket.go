@@ -91,7 +91,7 @@ func (d *draft) addBucket(bucket *protocol.Bucket) error {
 	}
 	previousBuckets := d.Buckets
 	d.Buckets = buckets
-	if err := d.checkAccessCapacity("buckets", len(buckets), MaxBucketCount, 0); err != nil {
+	if err := d.checkAccessCapacity(nil); err != nil {
 		d.Buckets = previousBuckets
 		return err
 	}

@@ -43,6 +43,8 @@ func (d *draft) computeDelta() *protocol.ClusterMap {
 		Groups:      listChanged(d.base.Groups, d.Groups),
 		Buckets:     listChangedBuckets(d.base.Buckets, d.Buckets),
 		Keys:        listChanged(d.base.Keys, d.Keys),
+
+		PrunedKeyEpoch: d.PrunedKeyEpoch,
 	}
 	if !d.Settings.EqualVT(d.base.Settings) {
 		delta.Settings = d.Settings
@@ -124,22 +126,3 @@ func (d *draft) holdsData(nodeID uint32) bool {
 
 // isInService reports whether a state is active or lost, the two that alternate automatically.
 func isInService(state protocol.State) bool { return state == stateActive || state == stateLost }
-
-// checkCapacity refuses a recordCount above limit, and addedBytes that would take the map past MaxMapBytes.
-func (d *draft) checkCapacity(recordKind string, recordCount, limit, addedBytes int) error {
-	if recordCount > limit {
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "the cluster map has reached its limit of %d %s, removed ones included", limit, recordKind)
-	}
-	if d.SizeVT()+addedBytes > MaxMapBytes {
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "the cluster map has reached its limit of %d bytes", MaxMapBytes)
-	}
-	return nil
-}
-
-// checkAccessCapacity is checkCapacity for a bucket or a key.
-func (d *draft) checkAccessCapacity(recordKind string, recordCount, limit, addedBytes int) error {
-	if (&protocol.ClusterMap{Buckets: d.Buckets, Keys: d.Keys}).SizeVT()+addedBytes > MaxAccessBytes {
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "buckets and access keys have reached their limit of %d bytes in the cluster map", MaxAccessBytes)
-	}
-	return d.checkCapacity(recordKind, recordCount, limit, addedBytes)
-}

@@ -21,6 +21,10 @@ func (s *Service) registerHandlers() {
 		return d.createBucket(request, s.options.WallClock().UnixMilli())
 	})
 	handleChange(s, protocol.Method_CREATE_KEY, rpc.AccessAdmin, func(d *draft, request *protocol.CreateKeyRequest) error {
+		err := d.checkKeyRequestAge(request)
+		if err != nil {
+			return err
+		}
 		return d.createKey(request.Key, s.options.WallClock().UnixMilli())
 	})
 	handleChange(s, protocol.Method_REVOKE_KEY, rpc.AccessAdmin, func(d *draft, request *protocol.RevokeKeyRequest) error {
@@ -33,6 +37,10 @@ func (s *Service) registerHandlers() {
 		return d.drainDisk(request.DiskId)
 	})
 	handleChange(s, protocol.Method_CONFIRM_RECOVERY, rpc.AccessAdmin, (*draft).confirmRecovery)
+	setMaintenance := func(d *draft, request *protocol.SetMaintenanceRequest) error {
+		return d.setMaintenance(request, s.options.WallClock())
+	}
+	handleChange(s, protocol.Method_SET_MAINTENANCE, rpc.AccessAdmin, setMaintenance)
 	handleChange(s, protocol.Method_FORGET_MOUNT, rpc.AccessAdmin, (*draft).forgetMount)
 	handleChange(s, protocol.Method_UPDATE_SETTINGS, rpc.AccessAdmin, func(d *draft, request *protocol.UpdateSettingsRequest) error {
 		return d.updateSettings(request.Settings)

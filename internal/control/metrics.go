@@ -59,6 +59,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 			float64(status.UnconfirmedRecoveryShardCount)},
 		{"nodes", "Nodes that are not removed.", float64(len(status.Nodes))},
 		{"down_nodes", "Nodes whose heartbeats have stopped.", float64(status.DownNodeCount)},
+		{"planned_down_nodes", "Nodes that are down and in maintenance.", float64(status.PlannedDownNodeCount)},
 		{"slow_nodes", "Metadata servers that lead no shard because they are slow.", float64(status.SlowNodeCount)},
 		{"max_clock_skew_seconds", "Largest offset of a clock from the median.", float64(status.MaxClockSkewMs) / 1000},
 		{"offline_disks", "Disks that their running server cannot use.", float64(status.Capacity.OfflineDiskCount)},

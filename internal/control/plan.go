@@ -19,6 +19,8 @@ const (
 // than the leader's grace period, so silence before an election or during a pause is not counted.
 type observation struct {
 	nodes map[uint32]nodeObservation
+	// clusterTime is zero if unknown.
+	clusterTime time.Time
 	// diskOutages holds the time since each disk was last reported usable.
 	diskOutages map[uint32]time.Duration
 	// diskReports and groupReports hold the reports of fresh heartbeats only.
@@ -47,9 +49,16 @@ func (d *draft) plan(observed *observation) {
 	if d.isMostStorageSilent(observed) {
 		lostTimeout = math.MaxInt64
 	}
+	d.expireMaintenance(observed.clusterTime)
+	getLostTimeout := func(nodeID uint32) time.Duration {
+		if getRecord(d.Nodes, nodeID).IsInMaintenance() {
+			return math.MaxInt64
+		}
+		return lostTimeout
+	}
 	var candidates []*protocol.Node
 	for _, node := range d.Nodes {
-		updateNodeLiveness(node, observed.nodes[node.Id], lostTimeout)
+		updateNodeLiveness(node, observed.nodes[node.Id], getLostTimeout(node.Id))
 		if heartbeat := observed.nodes[node.Id].heartbeat; heartbeat != nil {
 			node.Revision = heartbeat.Revision
 			node.MountPoint = cmp.Or(node.MountPoint, heartbeat.MountPoint)
@@ -60,7 +69,7 @@ func (d *draft) plan(observed *observation) {
 	}
 	for _, disk := range d.Disks {
 		if disk.State != stateRemoved {
-			updateDisk(disk, observed, lostTimeout)
+			updateDisk(disk, observed, getLostTimeout(disk.NodeId))
 		}
 	}
 	d.markSlowNodes(observed.slowNodeIDs, len(candidates))

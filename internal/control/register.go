@@ -104,7 +104,7 @@ func (d *draft) checkRegistration(node *protocol.Node, request *protocol.Registe
 		}
 	}
 	if newDiskCount > 0 {
-		if err := d.checkCapacity("disks", len(d.Disks)+newDiskCount, MaxDiskCount, request.SizeVT()); err != nil {
+		if err := d.checkTopologyCapacity(0, newDiskCount, request.SizeVT()); err != nil {
 			return err
 		}
 	}
@@ -115,7 +115,7 @@ func (d *draft) checkRegistration(node *protocol.Node, request *protocol.Registe
 	}
 	switch {
 	case node == nil:
-		return d.checkCapacity("nodes", len(d.Nodes)+1, MaxNodeCount, listed.SizeVT())
+		return d.checkTopologyCapacity(1, 0, listed.SizeVT())
 	case node.State == stateRemoved:
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "node %q was removed from the cluster; to add the machine again, empty its directories and give it a new name", node.Name)
 	case node.Role != listed.Role:

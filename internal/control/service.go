@@ -104,7 +104,8 @@ func (s *Service) runPlanner() {
 			continue
 		}
 		observed := s.observer.observe(view, term)
-		s.observer.sampleHistory(observed, s.options.WallClock())
+		observed.clusterTime = s.options.WallClock()
+		s.observer.sampleHistory(observed, observed.clusterTime)
 		s.metrics.setStatus(buildStatus(view, observed))
 		if queued != nil && !isClosed(queued.done) {
 			continue
@@ -129,6 +130,7 @@ func (s *Service) enqueuePlan(view *clustermap.View, observed *observation) *cha
 		if err == nil {
 			latest := s.observer.observe(view, term)
 			latest.isSpaceUpdateDue = observed.isSpaceUpdateDue
+			latest.clusterTime = observed.clusterTime
 			d.plan(latest)
 		}
 		return err

@@ -90,7 +90,21 @@ func (m *StateMachine) Apply(batch *pebble.Batch, index uint64, data []byte) (an
 	}
 	previous := m.applied
 	m.applied, m.hasRows = next, true
-	return true, errors.Join(writeRows(batch, delta), archivePrunedBuckets(batch, previous, next))
+	return true, errors.Join(
+		writeRows(batch, delta),
+		archivePrunedBuckets(batch, previous, next),
+		deletePrunedKeys(batch, previous, next),
+	)
+}
+
+// deletePrunedKeys deletes the rows of the access keys that previous has and next lacks.
+func deletePrunedKeys(batch *pebble.Batch, previous, next *clustermap.View) (err error) {
+	for _, key := range previous.Keys() {
+		if key.IsRevoked && (next.Key(key.Id) == nil) {
+			err = errors.Join(err, batch.Delete(makeRowKey(rowKey, []byte(key.Id)), nil))
+		}
+	}
+	return err
 }
 
 // Publish makes the applied entries visible to View and onChange.
@@ -122,7 +136,10 @@ func writeRows(batch *pebble.Batch, delta *protocol.ClusterMap) (err error) {
 		err = errors.Join(err, encodeErr, batch.Set(makeRowKey(kind, id), value, nil))
 	}
 	encodeID := func(id uint32) []byte { return binary.BigEndian.AppendUint32(nil, id) }
-	writeRow(rowEpoch, nil, &protocol.ClusterMap{Epoch: delta.Epoch, PrunedEpoch: delta.PrunedEpoch, GenesisId: delta.GenesisId})
+	writeRow(rowEpoch, nil, &protocol.ClusterMap{
+		Epoch: delta.Epoch, GenesisId: delta.GenesisId,
+		PrunedEpoch: delta.PrunedEpoch, PrunedKeyEpoch: delta.PrunedKeyEpoch,
+	})
 	if delta.Settings != nil {
 		writeRow(rowSettings, nil, &protocol.ClusterMap{Settings: delta.Settings})
 	}

@@ -201,8 +201,10 @@ type ClusterMap struct {
 	GenesisId uint64 `protobuf:"fixed64,10,opt,name=genesis_id,json=genesisId,proto3" json:"genesis_id,omitempty"`
 	// The cluster's time, in a reply to a client from a server that knows it. It is not part of the map.
 	ClusterUnixMs int64 `protobuf:"varint,11,opt,name=cluster_unix_ms,json=clusterUnixMs,proto3" json:"cluster_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The keys that were revoked at or before this epoch are dropped. No delta has a lower base_epoch.
+	PrunedKeyEpoch uint64 `protobuf:"varint,70,opt,name=pruned_key_epoch,json=prunedKeyEpoch,proto3" json:"pruned_key_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -312,6 +314,13 @@ func (x *ClusterMap) GetClusterUnixMs() int64 {
 	return 0
 }
 
+func (x *ClusterMap) GetPrunedKeyEpoch() uint64 {
+	if x != nil {
+		return x.PrunedKeyEpoch
+	}
+	return 0
+}
+
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -337,9 +346,11 @@ type Settings struct {
 	// Per disk.
 	ScrubBytesPerSecond uint64 `protobuf:"varint,15,opt,name=scrub_bytes_per_second,json=scrubBytesPerSecond,proto3" json:"scrub_bytes_per_second,omitempty"`
 	// The cluster's revision: see revision.go. Only the control group's planner raises it.
-	Revision      uint32 `protobuf:"varint,16,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revision uint32 `protobuf:"varint,16,opt,name=revision,proto3" json:"revision,omitempty"`
+	// No fragment or metadata replica moves merely for balance.
+	IsRebalancingPaused bool `protobuf:"varint,70,opt,name=is_rebalancing_paused,json=isRebalancingPaused,proto3" json:"is_rebalancing_paused,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -484,6 +495,13 @@ func (x *Settings) GetRevision() uint32 {
 	return 0
 }
 
+func (x *Settings) GetIsRebalancingPaused() bool {
+	if x != nil {
+		return x.IsRebalancingPaused
+	}
+	return false
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -515,9 +533,13 @@ type Node struct {
 	// Metadata servers: the mount point of the data directory's file system. Empty if unknown.
 	MountPoint string `protobuf:"bytes,30,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
 	// Metadata servers: its latest registration was refused, because nothing was mounted at mount_point.
-	IsUnmounted   bool `protobuf:"varint,31,opt,name=is_unmounted,json=isUnmounted,proto3" json:"is_unmounted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUnmounted bool `protobuf:"varint,31,opt,name=is_unmounted,json=isUnmounted,proto3" json:"is_unmounted,omitempty"`
+	// Unless it is 0, neither the node nor its disks become lost. The planner clears it at that time.
+	MaintenanceEndUnixMs int64 `protobuf:"varint,70,opt,name=maintenance_end_unix_ms,json=maintenanceEndUnixMs,proto3" json:"maintenance_end_unix_ms,omitempty"`
+	// The epoch of the latest SET_MAINTENANCE.
+	MaintenanceEpoch uint64 `protobuf:"varint,71,opt,name=maintenance_epoch,json=maintenanceEpoch,proto3" json:"maintenance_epoch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -674,6 +696,20 @@ func (x *Node) GetIsUnmounted() bool {
 		return x.IsUnmounted
 	}
 	return false
+}
+
+func (x *Node) GetMaintenanceEndUnixMs() int64 {
+	if x != nil {
+		return x.MaintenanceEndUnixMs
+	}
+	return 0
+}
+
+func (x *Node) GetMaintenanceEpoch() uint64 {
+	if x != nil {
+		return x.MaintenanceEpoch
+	}
+	return 0
 }
 
 type Disk struct {
@@ -1468,7 +1504,7 @@ var File_cluster_map_proto protoreflect.FileDescriptor
 
 const file_cluster_map_proto_rawDesc = "" +
 	"\n" +
-	"\x11cluster_map.proto\x12\acpstore\"\x9f\x03\n" +
+	"\x11cluster_map.proto\x12\acpstore\"\xc9\x03\n" +
 	"\n" +
 	"ClusterMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -1484,7 +1520,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\n" +
 	"genesis_id\x18\n" +
 	" \x01(\x06R\tgenesisId\x12&\n" +
-	"\x0fcluster_unix_ms\x18\v \x01(\x03R\rclusterUnixMs\"\xbe\x05\n" +
+	"\x0fcluster_unix_ms\x18\v \x01(\x03R\rclusterUnixMs\x12(\n" +
+	"\x10pruned_key_epoch\x18F \x01(\x04R\x0eprunedKeyEpoch\"\xf2\x05\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -1503,7 +1540,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x12min_fragment_bytes\x18\r \x01(\rR\x10minFragmentBytes\x125\n" +
 	"\x17repair_bytes_per_second\x18\x0e \x01(\x04R\x14repairBytesPerSecond\x123\n" +
 	"\x16scrub_bytes_per_second\x18\x0f \x01(\x04R\x13scrubBytesPerSecond\x12\x1a\n" +
-	"\brevision\x18\x10 \x01(\rR\brevision\"\x82\x04\n" +
+	"\brevision\x18\x10 \x01(\rR\brevision\x122\n" +
+	"\x15is_rebalancing_paused\x18F \x01(\bR\x13isRebalancingPaused\"\xe6\x04\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -1525,7 +1563,9 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\ais_slow\x18\x14 \x01(\bR\x06isSlow\x12\x1f\n" +
 	"\vmount_point\x18\x1e \x01(\tR\n" +
 	"mountPoint\x12!\n" +
-	"\fis_unmounted\x18\x1f \x01(\bR\visUnmounted\"\xd0\x03\n" +
+	"\fis_unmounted\x18\x1f \x01(\bR\visUnmounted\x125\n" +
+	"\x17maintenance_end_unix_ms\x18F \x01(\x03R\x14maintenanceEndUnixMs\x12+\n" +
+	"\x11maintenance_epoch\x18G \x01(\x04R\x10maintenanceEpoch\"\xd0\x03\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x17\n" +

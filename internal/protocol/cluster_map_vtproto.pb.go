@@ -31,6 +31,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.PrunedEpoch = m.PrunedEpoch
 	r.GenesisId = m.GenesisId
 	r.ClusterUnixMs = m.ClusterUnixMs
+	r.PrunedKeyEpoch = m.PrunedKeyEpoch
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -98,6 +99,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.RepairBytesPerSecond = m.RepairBytesPerSecond
 	r.ScrubBytesPerSecond = m.ScrubBytesPerSecond
 	r.Revision = m.Revision
+	r.IsRebalancingPaused = m.IsRebalancingPaused
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -132,6 +134,8 @@ func (m *Node) CloneVT() *Node {
 	r.IsSlow = m.IsSlow
 	r.MountPoint = m.MountPoint
 	r.IsUnmounted = m.IsUnmounted
+	r.MaintenanceEndUnixMs = m.MaintenanceEndUnixMs
+	r.MaintenanceEpoch = m.MaintenanceEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -470,6 +474,9 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 	if this.ClusterUnixMs != that.ClusterUnixMs {
 		return false
 	}
+	if this.PrunedKeyEpoch != that.PrunedKeyEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -532,6 +539,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.Revision != that.Revision {
+		return false
+	}
+	if this.IsRebalancingPaused != that.IsRebalancingPaused {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -602,6 +612,12 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.IsUnmounted != that.IsUnmounted {
+		return false
+	}
+	if this.MaintenanceEndUnixMs != that.MaintenanceEndUnixMs {
+		return false
+	}
+	if this.MaintenanceEpoch != that.MaintenanceEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -984,6 +1000,13 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PrunedKeyEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrunedKeyEpoch))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ClusterUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterUnixMs))
 		i--
@@ -1113,6 +1136,18 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRebalancingPaused {
+		i--
+		if m.IsRebalancingPaused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
 		i--
@@ -1227,6 +1262,20 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaintenanceEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceEpoch))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.MaintenanceEndUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceEndUnixMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.IsUnmounted {
 		i--
@@ -2110,6 +2159,9 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if m.ClusterUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterUnixMs))
 	}
+	if m.PrunedKeyEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PrunedKeyEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2167,6 +2219,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.Revision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Revision))
+	}
+	if m.IsRebalancingPaused {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2236,6 +2291,12 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.IsUnmounted {
 		n += 3
+	}
+	if m.MaintenanceEndUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaintenanceEndUnixMs))
+	}
+	if m.MaintenanceEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaintenanceEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2833,6 +2894,25 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrunedKeyEpoch", wireType)
+			}
+			m.PrunedKeyEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PrunedKeyEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3188,6 +3268,26 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRebalancingPaused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRebalancingPaused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3633,6 +3733,44 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnmounted = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaintenanceEndUnixMs", wireType)
+			}
+			m.MaintenanceEndUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaintenanceEndUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaintenanceEpoch", wireType)
+			}
+			m.MaintenanceEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaintenanceEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -291,7 +291,10 @@ type HeartbeatRequest struct {
 	// Metadata servers: the recent duration of a log write, plus the round-trip time to the nearest Raft peer.
 	ReplicationDelayUs uint64 `protobuf:"varint,20,opt,name=replication_delay_us,json=replicationDelayUs,proto3" json:"replication_delay_us,omitempty"`
 	// Repeats Node.mount_point, for the same reason as revision.
-	MountPoint    string `protobuf:"bytes,30,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	MountPoint string `protobuf:"bytes,30,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	// Of the node's binary. v0.1.0 sends none.
+	Version       string         `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`
+	MetadataSpace *MetadataSpace `protobuf:"bytes,71,opt,name=metadata_space,json=metadataSpace,proto3" json:"metadata_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +406,74 @@ func (x *HeartbeatRequest) GetMountPoint() string {
 	return ""
 }
 
+func (x *HeartbeatRequest) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *HeartbeatRequest) GetMetadataSpace() *MetadataSpace {
+	if x != nil {
+		return x.MetadataSpace
+	}
+	return nil
+}
+
+// MetadataSpace describes the file system of a metadata server's directory.
+type MetadataSpace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CapacityBytes uint64                 `protobuf:"varint,1,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	// What is free beyond the reserve. At 0 the server is full.
+	AvailableBytes uint64 `protobuf:"varint,2,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *MetadataSpace) Reset() {
+	*x = MetadataSpace{}
+	mi := &file_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetadataSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetadataSpace) ProtoMessage() {}
+
+func (x *MetadataSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetadataSpace.ProtoReflect.Descriptor instead.
+func (*MetadataSpace) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MetadataSpace) GetCapacityBytes() uint64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *MetadataSpace) GetAvailableBytes() uint64 {
+	if x != nil {
+		return x.AvailableBytes
+	}
+	return 0
+}
+
 // Divergence reports that the node's replica of a group has other state than the replica on another node.
 type Divergence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -414,7 +485,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +497,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +510,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{5}
+	return file_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Divergence) GetGroupId() uint32 {
@@ -468,7 +539,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +551,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +564,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeartbeatResponse) GetSyncCounts() []*SyncCount {
@@ -536,7 +607,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +619,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +632,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DiskReport) GetDiskId() uint32 {
@@ -679,7 +750,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +762,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +775,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupReport) GetGroupId() uint32 {
@@ -798,7 +869,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +881,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +894,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Activity) GetCommitCount() uint64 {
@@ -868,7 +939,7 @@ type CreateBucketRequest struct {
 
 func (x *CreateBucketRequest) Reset() {
 	*x = CreateBucketRequest{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +951,7 @@ func (x *CreateBucketRequest) String() string {
 func (*CreateBucketRequest) ProtoMessage() {}
 
 func (x *CreateBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +964,7 @@ func (x *CreateBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucketRequest.ProtoReflect.Descriptor instead.
 func (*CreateBucketRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateBucketRequest) GetName() string {
@@ -935,7 +1006,7 @@ type DeleteBucketRequest struct {
 
 func (x *DeleteBucketRequest) Reset() {
 	*x = DeleteBucketRequest{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1018,7 @@ func (x *DeleteBucketRequest) String() string {
 func (*DeleteBucketRequest) ProtoMessage() {}
 
 func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1031,7 @@ func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucketRequest.ProtoReflect.Descriptor instead.
 func (*DeleteBucketRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeleteBucketRequest) GetBucketId() uint32 {
@@ -979,15 +1050,17 @@ func (x *DeleteBucketRequest) GetKnownEpoch() uint64 {
 
 // CreateKeyRequest carries an ID and a secret that the caller generated, which makes a retry idempotent.
 type CreateKeyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           *AccessKey             `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   *AccessKey             `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Optional, as in CreateBucketRequest. It stops a duplicate that arrives after the key was revoked and dropped.
+	KnownEpoch    uint64 `protobuf:"varint,70,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1072,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1085,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateKeyRequest) GetKey() *AccessKey {
@@ -1020,6 +1093,13 @@ func (x *CreateKeyRequest) GetKey() *AccessKey {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *CreateKeyRequest) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
 }
 
 type RevokeKeyRequest struct {
@@ -1031,7 +1111,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1123,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1136,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RevokeKeyRequest) GetId() string {
@@ -1075,7 +1155,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1167,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1180,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -1119,7 +1199,7 @@ type DrainDiskRequest struct {
 
 func (x *DrainDiskRequest) Reset() {
 	*x = DrainDiskRequest{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1211,7 @@ func (x *DrainDiskRequest) String() string {
 func (*DrainDiskRequest) ProtoMessage() {}
 
 func (x *DrainDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,12 +1224,74 @@ func (x *DrainDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainDiskRequest.ProtoReflect.Descriptor instead.
 func (*DrainDiskRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainDiskRequest) GetDiskId() uint32 {
 	if x != nil {
 		return x.DiskId
+	}
+	return 0
+}
+
+type SetMaintenanceRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	NodeIds []uint32               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// 0 ends the maintenance.
+	DurationMs uint64 `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// A node with a later maintenance_epoch is not changed, so a delayed duplicate has no effect.
+	KnownEpoch    uint64 `protobuf:"varint,3,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMaintenanceRequest) Reset() {
+	*x = SetMaintenanceRequest{}
+	mi := &file_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaintenanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaintenanceRequest) ProtoMessage() {}
+
+func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
+func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SetMaintenanceRequest) GetNodeIds() []uint32 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
+func (x *SetMaintenanceRequest) GetDurationMs() uint64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *SetMaintenanceRequest) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
 	}
 	return 0
 }
@@ -1164,7 +1306,7 @@ type ConfirmRecoveryRequest struct {
 
 func (x *ConfirmRecoveryRequest) Reset() {
 	*x = ConfirmRecoveryRequest{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1318,7 @@ func (x *ConfirmRecoveryRequest) String() string {
 func (*ConfirmRecoveryRequest) ProtoMessage() {}
 
 func (x *ConfirmRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1331,7 @@ func (x *ConfirmRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfirmRecoveryRequest) GetKnownEpoch() uint64 {
@@ -1210,7 +1352,7 @@ type ForgetMountRequest struct {
 
 func (x *ForgetMountRequest) Reset() {
 	*x = ForgetMountRequest{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1364,7 @@ func (x *ForgetMountRequest) String() string {
 func (*ForgetMountRequest) ProtoMessage() {}
 
 func (x *ForgetMountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1377,7 @@ func (x *ForgetMountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetMountRequest.ProtoReflect.Descriptor instead.
 func (*ForgetMountRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ForgetMountRequest) GetNodeName() string {
@@ -1263,7 +1405,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1417,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1430,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -1314,7 +1456,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1468,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1481,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClusterStatus) GetMap() *ClusterMap {
@@ -1397,7 +1539,7 @@ type ActivitySample struct {
 
 func (x *ActivitySample) Reset() {
 	*x = ActivitySample{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1551,7 @@ func (x *ActivitySample) String() string {
 func (*ActivitySample) ProtoMessage() {}
 
 func (x *ActivitySample) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1564,7 @@ func (x *ActivitySample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivitySample.ProtoReflect.Descriptor instead.
 func (*ActivitySample) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ActivitySample) GetUnixMs() int64 {
@@ -1508,13 +1650,16 @@ type NodeStatus struct {
 	ClockSkewMs        int64         `protobuf:"zigzag64,10,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
 	RecommendedSysctls []string      `protobuf:"bytes,25,rep,name=recommended_sysctls,json=recommendedSysctls,proto3" json:"recommended_sysctls,omitempty"`
 	Divergences        []*Divergence `protobuf:"bytes,11,rep,name=divergences,proto3" json:"divergences,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Empty without a recent heartbeat.
+	Version       string         `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`
+	MetadataSpace *MetadataSpace `protobuf:"bytes,71,opt,name=metadata_space,json=metadataSpace,proto3" json:"metadata_space,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1671,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1684,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeStatus) GetNodeId() uint32 {
@@ -1598,6 +1743,20 @@ func (x *NodeStatus) GetDivergences() []*Divergence {
 	return nil
 }
 
+func (x *NodeStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetMetadataSpace() *MetadataSpace {
+	if x != nil {
+		return x.MetadataSpace
+	}
+	return nil
+}
+
 type GroupStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -1611,7 +1770,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1782,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1795,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GroupStatus) GetGroupId() uint32 {
@@ -1678,7 +1837,7 @@ type GetWitnessRequest struct {
 
 func (x *GetWitnessRequest) Reset() {
 	*x = GetWitnessRequest{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1849,7 @@ func (x *GetWitnessRequest) String() string {
 func (*GetWitnessRequest) ProtoMessage() {}
 
 func (x *GetWitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1862,7 @@ func (x *GetWitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWitnessRequest.ProtoReflect.Descriptor instead.
 func (*GetWitnessRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetWitnessRequest) GetStoreId() uint64 {
@@ -1735,7 +1894,7 @@ type GetWitnessResponse struct {
 
 func (x *GetWitnessResponse) Reset() {
 	*x = GetWitnessResponse{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1906,7 @@ func (x *GetWitnessResponse) String() string {
 func (*GetWitnessResponse) ProtoMessage() {}
 
 func (x *GetWitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1919,7 @@ func (x *GetWitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWitnessResponse.ProtoReflect.Descriptor instead.
 func (*GetWitnessResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetWitnessResponse) GetCount() uint64 {
@@ -1811,7 +1970,7 @@ const file_control_proto_rawDesc = "" +
 	"\x13missing_mount_point\x18\x05 \x01(\tR\x11missingMountPoint\"<\n" +
 	"\tSyncCount\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xe1\x03\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xba\x04\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12)\n" +
 	"\x05disks\x18\x02 \x03(\v2\x13.cpstore.DiskReportR\x05disks\x12,\n" +
@@ -1826,7 +1985,12 @@ const file_control_proto_rawDesc = "" +
 	"\vdivergences\x18\v \x03(\v2\x13.cpstore.DivergenceR\vdivergences\x120\n" +
 	"\x14replication_delay_us\x18\x14 \x01(\x04R\x12replicationDelayUs\x12\x1f\n" +
 	"\vmount_point\x18\x1e \x01(\tR\n" +
-	"mountPoint\"K\n" +
+	"mountPoint\x12\x18\n" +
+	"\aversion\x18F \x01(\tR\aversion\x12=\n" +
+	"\x0emetadata_space\x18G \x01(\v2\x16.cpstore.MetadataSpaceR\rmetadataSpace\"_\n" +
+	"\rMetadataSpace\x12%\n" +
+	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
+	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\"K\n" +
 	"\n" +
 	"Divergence\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\"\n" +
@@ -1882,15 +2046,23 @@ const file_control_proto_rawDesc = "" +
 	"\x13DeleteBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
-	"knownEpoch\"8\n" +
+	"knownEpoch\"Y\n" +
 	"\x10CreateKeyRequest\x12$\n" +
-	"\x03key\x18\x01 \x01(\v2\x12.cpstore.AccessKeyR\x03key\"\"\n" +
+	"\x03key\x18\x01 \x01(\v2\x12.cpstore.AccessKeyR\x03key\x12\x1f\n" +
+	"\vknown_epoch\x18F \x01(\x04R\n" +
+	"knownEpoch\"\"\n" +
 	"\x10RevokeKeyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"&\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"+\n" +
 	"\x10DrainDiskRequest\x12\x17\n" +
-	"\adisk_id\x18\x01 \x01(\rR\x06diskId\"9\n" +
+	"\adisk_id\x18\x01 \x01(\rR\x06diskId\"t\n" +
+	"\x15SetMaintenanceRequest\x12\x19\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12\x1f\n" +
+	"\vduration_ms\x18\x02 \x01(\x04R\n" +
+	"durationMs\x12\x1f\n" +
+	"\vknown_epoch\x18\x03 \x01(\x04R\n" +
+	"knownEpoch\"9\n" +
 	"\x16ConfirmRecoveryRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"R\n" +
@@ -1917,7 +2089,7 @@ const file_control_proto_rawDesc = "" +
 	"\x19repaired_bytes_per_second\x18\b \x01(\x01R\x16repairedBytesPerSecond\x12;\n" +
 	"\x1areclaimed_bytes_per_second\x18\t \x01(\x01R\x17reclaimedBytesPerSecond\x122\n" +
 	"\x15degraded_stripe_count\x18\n" +
-	" \x01(\x04R\x13degradedStripeCount\"\xce\x02\n" +
+	" \x01(\x04R\x13degradedStripeCount\"\xa7\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
@@ -1928,7 +2100,9 @@ const file_control_proto_rawDesc = "" +
 	"\rclock_skew_ms\x18\n" +
 	" \x01(\x12R\vclockSkewMs\x12/\n" +
 	"\x13recommended_sysctls\x18\x19 \x03(\tR\x12recommendedSysctls\x125\n" +
-	"\vdivergences\x18\v \x03(\v2\x13.cpstore.DivergenceR\vdivergences\"\xac\x01\n" +
+	"\vdivergences\x18\v \x03(\v2\x13.cpstore.DivergenceR\vdivergences\x12\x18\n" +
+	"\aversion\x18F \x01(\tR\aversion\x12=\n" +
+	"\x0emetadata_space\x18G \x01(\v2\x16.cpstore.MetadataSpaceR\rmetadataSpace\"\xac\x01\n" +
 	"\vGroupStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12,\n" +
@@ -1956,68 +2130,72 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_control_proto_goTypes = []any{
 	(*MapChange)(nil),              // 0: cpstore.MapChange
 	(*RegisterNodeRequest)(nil),    // 1: cpstore.RegisterNodeRequest
 	(*RegisterNodeResponse)(nil),   // 2: cpstore.RegisterNodeResponse
 	(*SyncCount)(nil),              // 3: cpstore.SyncCount
 	(*HeartbeatRequest)(nil),       // 4: cpstore.HeartbeatRequest
-	(*Divergence)(nil),             // 5: cpstore.Divergence
-	(*HeartbeatResponse)(nil),      // 6: cpstore.HeartbeatResponse
-	(*DiskReport)(nil),             // 7: cpstore.DiskReport
-	(*GroupReport)(nil),            // 8: cpstore.GroupReport
-	(*Activity)(nil),               // 9: cpstore.Activity
-	(*CreateBucketRequest)(nil),    // 10: cpstore.CreateBucketRequest
-	(*DeleteBucketRequest)(nil),    // 11: cpstore.DeleteBucketRequest
-	(*CreateKeyRequest)(nil),       // 12: cpstore.CreateKeyRequest
-	(*RevokeKeyRequest)(nil),       // 13: cpstore.RevokeKeyRequest
-	(*DrainNodeRequest)(nil),       // 14: cpstore.DrainNodeRequest
-	(*DrainDiskRequest)(nil),       // 15: cpstore.DrainDiskRequest
-	(*ConfirmRecoveryRequest)(nil), // 16: cpstore.ConfirmRecoveryRequest
-	(*ForgetMountRequest)(nil),     // 17: cpstore.ForgetMountRequest
-	(*UpdateSettingsRequest)(nil),  // 18: cpstore.UpdateSettingsRequest
-	(*ClusterStatus)(nil),          // 19: cpstore.ClusterStatus
-	(*ActivitySample)(nil),         // 20: cpstore.ActivitySample
-	(*NodeStatus)(nil),             // 21: cpstore.NodeStatus
-	(*GroupStatus)(nil),            // 22: cpstore.GroupStatus
-	(*GetWitnessRequest)(nil),      // 23: cpstore.GetWitnessRequest
-	(*GetWitnessResponse)(nil),     // 24: cpstore.GetWitnessResponse
-	(*Node)(nil),                   // 25: cpstore.Node
-	(*Disk)(nil),                   // 26: cpstore.Disk
-	(DiskClass)(0),                 // 27: cpstore.DiskClass
-	(*RepairReport)(nil),           // 28: cpstore.RepairReport
-	(*AccessKey)(nil),              // 29: cpstore.AccessKey
-	(*Settings)(nil),               // 30: cpstore.Settings
-	(*ClusterMap)(nil),             // 31: cpstore.ClusterMap
+	(*MetadataSpace)(nil),          // 5: cpstore.MetadataSpace
+	(*Divergence)(nil),             // 6: cpstore.Divergence
+	(*HeartbeatResponse)(nil),      // 7: cpstore.HeartbeatResponse
+	(*DiskReport)(nil),             // 8: cpstore.DiskReport
+	(*GroupReport)(nil),            // 9: cpstore.GroupReport
+	(*Activity)(nil),               // 10: cpstore.Activity
+	(*CreateBucketRequest)(nil),    // 11: cpstore.CreateBucketRequest
+	(*DeleteBucketRequest)(nil),    // 12: cpstore.DeleteBucketRequest
+	(*CreateKeyRequest)(nil),       // 13: cpstore.CreateKeyRequest
+	(*RevokeKeyRequest)(nil),       // 14: cpstore.RevokeKeyRequest
+	(*DrainNodeRequest)(nil),       // 15: cpstore.DrainNodeRequest
+	(*DrainDiskRequest)(nil),       // 16: cpstore.DrainDiskRequest
+	(*SetMaintenanceRequest)(nil),  // 17: cpstore.SetMaintenanceRequest
+	(*ConfirmRecoveryRequest)(nil), // 18: cpstore.ConfirmRecoveryRequest
+	(*ForgetMountRequest)(nil),     // 19: cpstore.ForgetMountRequest
+	(*UpdateSettingsRequest)(nil),  // 20: cpstore.UpdateSettingsRequest
+	(*ClusterStatus)(nil),          // 21: cpstore.ClusterStatus
+	(*ActivitySample)(nil),         // 22: cpstore.ActivitySample
+	(*NodeStatus)(nil),             // 23: cpstore.NodeStatus
+	(*GroupStatus)(nil),            // 24: cpstore.GroupStatus
+	(*GetWitnessRequest)(nil),      // 25: cpstore.GetWitnessRequest
+	(*GetWitnessResponse)(nil),     // 26: cpstore.GetWitnessResponse
+	(*Node)(nil),                   // 27: cpstore.Node
+	(*Disk)(nil),                   // 28: cpstore.Disk
+	(DiskClass)(0),                 // 29: cpstore.DiskClass
+	(*RepairReport)(nil),           // 30: cpstore.RepairReport
+	(*AccessKey)(nil),              // 31: cpstore.AccessKey
+	(*Settings)(nil),               // 32: cpstore.Settings
+	(*ClusterMap)(nil),             // 33: cpstore.ClusterMap
 }
 var file_control_proto_depIdxs = []int32{
-	25, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
-	26, // 1: cpstore.RegisterNodeRequest.disks:type_name -> cpstore.Disk
-	7,  // 2: cpstore.HeartbeatRequest.disks:type_name -> cpstore.DiskReport
-	8,  // 3: cpstore.HeartbeatRequest.groups:type_name -> cpstore.GroupReport
+	27, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
+	28, // 1: cpstore.RegisterNodeRequest.disks:type_name -> cpstore.Disk
+	8,  // 2: cpstore.HeartbeatRequest.disks:type_name -> cpstore.DiskReport
+	9,  // 3: cpstore.HeartbeatRequest.groups:type_name -> cpstore.GroupReport
 	3,  // 4: cpstore.HeartbeatRequest.sync_count:type_name -> cpstore.SyncCount
-	9,  // 5: cpstore.HeartbeatRequest.activity:type_name -> cpstore.Activity
-	5,  // 6: cpstore.HeartbeatRequest.divergences:type_name -> cpstore.Divergence
-	3,  // 7: cpstore.HeartbeatResponse.sync_counts:type_name -> cpstore.SyncCount
-	27, // 8: cpstore.DiskReport.class:type_name -> cpstore.DiskClass
-	28, // 9: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
-	29, // 10: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
-	30, // 11: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
-	31, // 12: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
-	21, // 13: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
-	22, // 14: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
-	20, // 15: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
-	7,  // 16: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
-	9,  // 17: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
-	5,  // 18: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
-	8,  // 19: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
-	31, // 20: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	10, // 5: cpstore.HeartbeatRequest.activity:type_name -> cpstore.Activity
+	6,  // 6: cpstore.HeartbeatRequest.divergences:type_name -> cpstore.Divergence
+	5,  // 7: cpstore.HeartbeatRequest.metadata_space:type_name -> cpstore.MetadataSpace
+	3,  // 8: cpstore.HeartbeatResponse.sync_counts:type_name -> cpstore.SyncCount
+	29, // 9: cpstore.DiskReport.class:type_name -> cpstore.DiskClass
+	30, // 10: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
+	31, // 11: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
+	32, // 12: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
+	33, // 13: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
+	23, // 14: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
+	24, // 15: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
+	22, // 16: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
+	8,  // 17: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
+	10, // 18: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
+	6,  // 19: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
+	5,  // 20: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
+	9,  // 21: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
+	33, // 22: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2033,7 +2211,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -71,6 +71,7 @@ const (
 	Method_UPDATE_SETTINGS  Method = 69
 	Method_GET_STATUS       Method = 70 // Takes Empty; returns ClusterStatus.
 	Method_CONFIRM_RECOVERY Method = 75 // Returns MapChange.
+	Method_SET_MAINTENANCE  Method = 76 // Returns MapChange.
 	Method_FORGET_MOUNT     Method = 79 // Returns MapChange.
 )
 
@@ -117,6 +118,7 @@ var (
 		69:  "UPDATE_SETTINGS",
 		70:  "GET_STATUS",
 		75:  "CONFIRM_RECOVERY",
+		76:  "SET_MAINTENANCE",
 		79:  "FORGET_MOUNT",
 	}
 	Method_value = map[string]int32{
@@ -160,6 +162,7 @@ var (
 		"UPDATE_SETTINGS":    69,
 		"GET_STATUS":         70,
 		"CONFIRM_RECOVERY":   75,
+		"SET_MAINTENANCE":    76,
 		"FORGET_MOUNT":       79,
 	}
 )
@@ -640,7 +643,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x05proof\x18\x04 \x01(\fR\x05proof\x12$\n" +
 	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12'\n" +
 	"\x06method\x18\x06 \x01(\x0e2\x0f.cpstore.MethodR\x06method\x12\x17\n" +
-	"\acall_id\x18\a \x01(\x04R\x06callId*\x80\x06\n" +
+	"\acall_id\x18\a \x01(\x04R\x06callId*\x95\x06\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -688,7 +691,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\x0fUPDATE_SETTINGS\x10E\x12\x0e\n" +
 	"\n" +
 	"GET_STATUS\x10F\x12\x14\n" +
-	"\x10CONFIRM_RECOVERY\x10K\x12\x10\n" +
+	"\x10CONFIRM_RECOVERY\x10K\x12\x13\n" +
+	"\x0fSET_MAINTENANCE\x10L\x12\x10\n" +
 	"\fFORGET_MOUNT\x10O*\xef\x03\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\x0e\n" +

@@ -2,10 +2,12 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"math"
 
 	"golang.org/x/time/rate"
 
+	"github.com/curlew-genomics/cpstore/internal/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/shard"
 )
@@ -27,6 +29,8 @@ const (
 	minMoveCostBytes = 128 << 10
 )
 
+var errRebalancingPaused = errors.New("rebalancing is paused")
+
 func (s *Service) runRebalancer() {
 	limiter := rate.NewLimiter(0, protocol.MaxFragmentBytes)
 	isRebalancing := false
@@ -47,6 +51,9 @@ func (t *topology) needsRebalance(isRebalancing bool) bool {
 // listUnbalancedTiers returns the deviations of each tier that needs a rebalance. A tier is the healthy disks of one
 // class or, unless the cluster has both flash and hard disks, all healthy disks.
 func (t *topology) listUnbalancedTiers(isRebalancing bool) (tiers []map[uint32]float64) {
+	if clustermap.IsRebalancingPaused(t.view.Settings(), t.view.Nodes()) {
+		return nil
+	}
 	disksByClass := map[protocol.DiskClass][]*protocol.Disk{}
 	for _, disk := range t.view.Disks() {
 		class := protocol.DiskClass_DISK_CLASS_UNKNOWN
@@ -130,7 +137,7 @@ func (l *leader) rebalanceUntilDegraded(limiter *rate.Limiter) error {
 		return nil
 	}
 	err := l.rebalanceShard(ctx, limiter)
-	if ctx.Err() != nil {
+	if (ctx.Err() != nil) || errors.Is(err, errRebalancingPaused) {
 		err = nil
 	}
 	return err
@@ -164,6 +171,10 @@ func (l *leader) rebalanceTier(ctx context.Context, limiter *rate.Limiter, devia
 	newestUnixMs := l.options.WallClock().Add(-settings.RepairDelay()).UnixMilli()
 	group := &rebuildGroup{leader: l, purpose: purposeRebalance}
 	_, err = l.scanStripes(l.ctx, func(records []shard.StripeRecord) error {
+		view := l.topology.Load().view
+		if clustermap.IsRebalancingPaused(view.Settings(), view.Nodes()) {
+			return errRebalancingPaused
+		}
 		for _, record := range records {
 			stripe := record.Stripe
 			if protocol.AttemptID(stripe.AttemptId).UnixMilli() > newestUnixMs || l.topology.Load().evaluateStripe(inspection{stripe: stripe}).unavailable != 0 {

@@ -61,11 +61,16 @@ func parsePrefix(encoded *[prefixBytes]byte) (prefix, error) {
 }
 
 func (p *prefix) validate() error {
+	messageLimit := uint(MaxMessageBytes)
+	if p.kind == kindReply {
+		messageLimit = MaxReplyBytes
+	}
 	switch {
 	case p.kind < kindRequest || p.kind > kindProvisional:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "frame has unknown kind %d", p.kind)
-	case uint(p.messageBytes) > MaxMessageBytes:
-		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "frame has a message of %d bytes, the limit is %d", p.messageBytes, MaxMessageBytes)
+	case uint(p.messageBytes) > messageLimit:
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"frame has a message of %d bytes, the limit is %d", p.messageBytes, messageLimit)
 	case uint(p.payloadBytes) > MaxPayloadBytes:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "frame has a payload of %d bytes, the limit is %d", p.payloadBytes, MaxPayloadBytes)
 	case (p.kind == kindPing || p.kind == kindPong) && p.getBodyBytes() > 0:

@@ -11,6 +11,8 @@ import (
 // Limits of one frame.
 const (
 	MaxMessageBytes = 4 << 20
+	// MaxReplyBytes replaces MaxMessageBytes in a reply, for the map and the status of the largest cluster.
+	MaxReplyBytes = 32 << 20
 	// MaxPayloadBytes holds the largest fragment with its checksums, or the largest message inside a Raft batch.
 	MaxPayloadBytes = 5 << 20
 )

@@ -1,0 +1,82 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Limits of the cluster map. Removed nodes and disks and revoked keys count only toward MaxMapBytes.
+const (
+	MaxNodeCount    = 4096
+	MaxDiskCount    = 20_000
+	MaxDisksPerNode = 256
+	// MaxBucketCount includes the tombstones that addBucket has not dropped.
+	MaxBucketCount  = 20_000
+	MaxKeyCount     = 10_000
+	MaxGrantsPerKey = 64
+	// MaxTopologyBytes bounds the nodes, disks and groups, so that a change to all of them fits in one log entry.
+	MaxTopologyBytes = 7 << 19
+	// MaxAccessBytes bounds the buckets and keys.
+	MaxAccessBytes = 3 << 19
+	// MaxMapBytes bounds the encoded map, so that it fits in one RPC reply together with a status.
+	MaxMapBytes = 16 << 20
+	// maxMapBytesAtRevision0 fits the largest reply that v0.1.0 accepts.
+	maxMapBytesAtRevision0 = 3 << 20
+
+	maxLabelBytes = 255
+	maxPathBytes  = 1024
+)
+
+// checkTopologyCapacity checks that the map can take more nodes and disks, whose records have addedBytes.
+func (d *draft) checkTopologyCapacity(addedNodeCount, addedDiskCount, addedBytes int) error {
+	live := &protocol.ClusterMap{Nodes: excludeRemoved(d.Nodes), Disks: excludeRemoved(d.Disks), Groups: d.Groups}
+	switch {
+	case len(live.Nodes)+addedNodeCount > MaxNodeCount:
+		return newLimitError(MaxNodeCount, "nodes")
+	case len(live.Disks)+addedDiskCount > MaxDiskCount:
+		return newLimitError(MaxDiskCount, "disks")
+	case live.SizeVT()+addedBytes > MaxTopologyBytes:
+		return newLimitError(MaxTopologyBytes, "bytes of nodes and disks")
+	}
+	return d.checkMapSize(addedBytes)
+}
+
+// checkAccessCapacity checks that the map can hold its buckets and, unless it is nil, addedKey.
+func (d *draft) checkAccessCapacity(addedKey *protocol.AccessKey) error {
+	liveKeys := slices.DeleteFunc(slices.Clone(d.Keys), (*protocol.AccessKey).GetIsRevoked)
+	if addedKey != nil {
+		liveKeys = append(liveKeys, addedKey)
+	}
+	live := &protocol.ClusterMap{Buckets: d.Buckets, Keys: liveKeys}
+	switch {
+	case (addedKey == nil) && (len(live.Buckets) > MaxBucketCount):
+		return newLimitError(MaxBucketCount, "buckets")
+	case len(live.Keys) > MaxKeyCount:
+		return newLimitError(MaxKeyCount, "access keys")
+	case live.SizeVT() > MaxAccessBytes:
+		return newLimitError(MaxAccessBytes, "bytes of buckets and access keys")
+	}
+	return d.checkMapSize(addedKey.SizeVT())
+}
+
+func (d *draft) checkMapSize(addedBytes int) error {
+	limit := MaxMapBytes
+	if d.Settings.Revision == protocol.Revision0 {
+		limit = maxMapBytesAtRevision0
+	}
+	if d.SizeVT()+addedBytes > limit {
+		return newLimitError(limit, "bytes")
+	}
+	return nil
+}
+
+func newLimitError(limit int, unit string) error {
+	return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+		"the cluster map has reached its limit of %d %s", limit, unit)
+}
+
+func excludeRemoved[Record interface{ GetState() protocol.State }](records []Record) []Record {
+	isRemoved := func(record Record) bool { return record.GetState() == stateRemoved }
+	return slices.DeleteFunc(slices.Clone(records), isRemoved)
+}

@@ -1,0 +1,77 @@
+package control
+
+import (
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// MaxMaintenanceDuration keeps a forgotten maintenance from suspending repair for good.
+const MaxMaintenanceDuration = 7 * 24 * time.Hour
+
+// setMaintenance starts, extends or ends the maintenance of the request's nodes. A lost node becomes active again,
+// which stops its repair. A disk that had failed while its node was up stays lost.
+func (d *draft) setMaintenance(request *protocol.SetMaintenanceRequest, now time.Time) error {
+	err := d.checkMaintenance(request)
+	if err != nil {
+		return err
+	}
+	for _, nodeID := range request.NodeIds {
+		node := getRecord(d.Nodes, nodeID)
+		if node.MaintenanceEpoch > request.KnownEpoch {
+			continue
+		}
+		node.MaintenanceEpoch = d.Epoch
+		node.MaintenanceEndUnixMs = 0
+		if request.DurationMs == 0 {
+			continue
+		}
+		node.MaintenanceEndUnixMs = now.UnixMilli() + int64(request.DurationMs)
+		if node.State == stateLost {
+			node.State = stateActive
+		}
+		for _, disk := range d.listDisks(nodeID) {
+			if (disk.State == stateLost) && !disk.IsOffline {
+				disk.State = stateActive
+			}
+		}
+	}
+	return nil
+}
+
+func (d *draft) checkMaintenance(request *protocol.SetMaintenanceRequest) error {
+	if d.Settings.Revision == protocol.Revision0 {
+		return newUpgradeRequiredError("maintenance")
+	}
+	if request.DurationMs > uint64(MaxMaintenanceDuration.Milliseconds()) {
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"a maintenance is limited to %s; start it again to extend it", MaxMaintenanceDuration)
+	}
+	for _, nodeID := range request.NodeIds {
+		node := getRecord(d.Nodes, nodeID)
+		if node == nil {
+			return protocol.Errorf(protocol.Code_NOT_FOUND, "node %d does not exist", nodeID)
+		}
+		// A later change in the same direction may be this request's first try.
+		isOpposite := node.IsInMaintenance() != (request.DurationMs > 0)
+		if (node.MaintenanceEpoch > request.KnownEpoch) && isOpposite {
+			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+				"another request changed the maintenance of node %q meanwhile", node.Name)
+		}
+	}
+	return nil
+}
+
+// expireMaintenance ends the maintenances that are due at now.
+func (d *draft) expireMaintenance(now time.Time) {
+	for _, node := range d.Nodes {
+		if node.MaintenanceEndUnixMs <= now.UnixMilli() {
+			node.MaintenanceEndUnixMs = 0
+		}
+	}
+}
+
+func newUpgradeRequiredError(feature string) error {
+	return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+		"%s requires v0.2.0 on every metadata server", feature)
+}

@@ -1,0 +1,110 @@
+package metadata_test
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/agent"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/simcluster"
+)
+
+func configureSpareServers(options *simcluster.Options) {
+	options.StorageCount = 8
+	options.MetadataCount = 4
+	options.Settings.RepairDelay.Duration = 10 * time.Second
+	configureShortTimers(options)
+}
+
+func (f *fixture) setMaintenance(name string, duration time.Duration) {
+	_, err := admin.SetMaintenance(f.t.Context(), f.router, admin.NodeSelector{Kind: "node", Label: name}, duration)
+	require.NoError(f.t, err)
+}
+
+func (f *fixture) readStatus() *admin.Status {
+	status, err := f.GetStatus()
+	require.NoError(f.t, err)
+	return status
+}
+
+func (f *fixture) readNodeStatus(name string) admin.NodeStatus {
+	for _, node := range f.readStatus().Nodes {
+		if node.Name == name {
+			return node
+		}
+	}
+	require.FailNow(f.t, "the status lacks a node", name)
+	return admin.NodeStatus{}
+}
+
+func TestNothingIsRebuiltUntilMaintenanceExpires(t *testing.T) {
+	runSimulation(t, configureSpareServers, func(t *testing.T, f *fixture) {
+		f.putFullStripes("key-", 10)
+		f.waitForHealthyStatus()
+		require.Equal(t, agent.GetVersion(), f.readNodeStatus("storage-1").Version)
+		replicaCount := f.readNodeStatus("metadata-1").ReplicaCount
+		for _, name := range []string{"storage-1", "metadata-1"} {
+			f.setMaintenance(name, time.Minute)
+			f.GetNode(name).PowerOff()
+		}
+		time.Sleep(50 * time.Second)
+		f.requireContents()
+		require.Positive(t, f.readStatus().DegradedStripeCount)
+		require.Zero(t, f.readStatus().Repair.RepairedFragmentCount)
+		require.Equal(t, replicaCount, f.readNodeStatus("metadata-1").ReplicaCount)
+
+		time.Sleep(50 * time.Second)
+		require.Zero(t, f.readStatus().DegradedStripeCount)
+		require.Zero(t, f.readNodeStatus("metadata-1").ReplicaCount)
+	})
+}
+
+func TestPausedRebalancingMovesNothing(t *testing.T) {
+	runSimulation(t, configureSpareServers, func(t *testing.T, f *fixture) {
+		setPaused := func(isPaused bool) {
+			_, err := admin.UpdateSettings(t.Context(), f.router, func(settings *protocol.Settings) {
+				settings.IsRebalancingPaused = isPaused
+			})
+			require.NoError(t, err)
+		}
+		f.putFullStripes("key-", 40)
+		setPaused(true)
+		storage := f.AddNode(config.RoleStorage).Config.Name
+		metadata := f.AddNode(config.RoleMetadata).Config.Name
+		time.Sleep(time.Minute)
+		require.Zero(t, f.readNodeStatus(storage).Disks[0].FragmentCount)
+		require.Zero(t, f.readNodeStatus(metadata).ReplicaCount)
+
+		setPaused(false)
+		time.Sleep(time.Minute)
+		require.Positive(t, f.readNodeStatus(storage).Disks[0].FragmentCount)
+		require.Positive(t, f.readNodeStatus(metadata).ReplicaCount)
+	})
+}
+
+func TestRebuiltDeadDiskDoesNotBlockHealthCheck(t *testing.T) {
+	runSimulation(t, configureSpareServers, func(t *testing.T, f *fixture) {
+		f.putFullStripes("before-", 10)
+		f.GetNode("storage-1").GetFileSystem().SetFaultHook(func(_ filesystem.Operation, path string) error {
+			if strings.Contains(path, "disk") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		f.putFullStripes("after-", 10)
+		_, err := admin.WaitUntilHealthy(f.newContext(8*time.Second), f.router)
+		require.ErrorContains(t, err, "1 offline disks")
+
+		status, err := admin.WaitUntilHealthy(f.newContext(time.Minute), f.router)
+		require.NoError(t, err)
+		require.Equal(t, 1, status.Capacity.OfflineDiskCount)
+		require.Zero(t, f.runClusterCheck().DegradedStripeCount)
+	})
+}
