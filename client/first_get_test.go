@@ -43,7 +43,8 @@ func TestRoundTripsOfFirstGet(t *testing.T) {
 	for _, shape := range []struct{ metadataCount, storageCount, maxRoundTripCount, storageConnectionCount int }{
 		{3, 8, 6, 8}, {7, 8, 7, 8}, {3, 17, 7, 2},
 	} {
-		t.Run(fmt.Sprintf("%d metadata and %d storage servers", shape.metadataCount, shape.storageCount), func(t *testing.T) {
+		name := fmt.Sprintf("%d metadata and %d storage servers", shape.metadataCount, shape.storageCount)
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				cluster := simcluster.Start(t, func(options *simcluster.Options) {

@@ -21,7 +21,8 @@ func (r *Router) CallLookup(
 		return nil, err
 	}
 	lookup.ForcesProvisional = ctx.Value(randomPathKey{}) != nil && rand.IntN(2) == 0
-	lookup.AcceptsProvisional = (onProvisional != nil) && (lookup.ForcesProvisional || r.provisionalBackoff.admitLookup())
+	lookup.AcceptsProvisional = (onProvisional != nil) &&
+		(lookup.ForcesProvisional || r.provisionalBackoff.admitLookup())
 	response := &protocol.LookupResponse{}
 	request := rpc.Request{
 		Method: protocol.Method_LOOKUP, Message: lookup, Response: response, OnProvisional: onProvisional,

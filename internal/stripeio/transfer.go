@@ -64,7 +64,8 @@ func (t *Transfer) PreconnectServers() {
 	t.preconnectOnce.Do(func() {
 		var addresses []string
 		for _, node := range t.router.View().Nodes() {
-			if (node.Role == protocol.Role_ROLE_STORAGE) && (node.State != protocol.State_STATE_REMOVED) && !node.IsDown {
+			isUp := (node.State != protocol.State_STATE_REMOVED) && !node.IsDown
+			if isUp && (node.Role == protocol.Role_ROLE_STORAGE) {
 				addresses = append(addresses, node.Address)
 			}
 		}
