@@ -62,6 +62,11 @@ func (d *delayedImage) Fsync(context.Context, fs.FileHandle, uint32) syscall.Err
 	return fs.OK
 }
 
+// Allocate serves discards, without a delay. They only return the memory of deleted data.
+func (d *delayedImage) Allocate(_ context.Context, _ fs.FileHandle, offset, size uint64, mode uint32) syscall.Errno {
+	return fs.ToErrno(unix.Fallocate(int(d.file.Fd()), mode, int64(offset), int64(size)))
+}
+
 // sleepUntil blocks its thread, because the runtime's timers can be a millisecond late.
 func sleepUntil(deadline time.Time) {
 	for time.Now().Before(deadline) {

@@ -61,14 +61,16 @@ func (v *volume) mountFileSystem() error {
 	v.addCleanupCommand("losetup", "--detach", v.device)
 	// The storage servers detect the class from this attribute.
 	rotational := "0"
+	mountOptions := "noinit_itable"
 	if v.model != nil {
 		rotational = "1"
+		mountOptions += ",discard"
 	}
 	err = os.WriteFile(v.getSysfsPath("queue/rotational"), []byte(rotational), 0)
 	if err != nil {
 		return err
 	}
-	_, err = runCommand("mount", "-o", "noinit_itable", v.device, v.getMountPoint())
+	_, err = runCommand("mount", "-o", mountOptions, v.device, v.getMountPoint())
 	if err == nil {
 		v.addCleanupCommand("umount", v.getMountPoint())
 	}
