@@ -28,6 +28,7 @@ type call struct {
 	cacheNode *protocol.Node
 	// allowsRedirect holds for at most one read of each fragment, so redirects cannot loop.
 	allowsRedirect bool
+	hasAlternative bool
 
 	// Valid once wait has returned the call.
 	response protocol.ReadFragmentResponse
@@ -36,7 +37,9 @@ type call struct {
 	latency  time.Duration
 }
 
-func (c *call) isSuccessful() bool { return !c.isInFlight && c.err == nil && !c.response.IsRedirect }
+func (c *call) isSuccessful() bool {
+	return !c.isInFlight && c.err == nil && !c.response.IsRedirect && c.response.QueueLength == 0
+}
 
 // batch runs the calls of one operation without a goroutine each, and wakes its
 // owner once for all of them. Only the owner uses its methods.
@@ -92,7 +95,7 @@ func (b *batch) complete(completed *call, payload *buffer.Buffer, err error) {
 	}
 	completed.payload, completed.err, completed.latency = payload, err, time.Since(completed.startedAt)
 	b.completed = append(b.completed, completed)
-	b.hasFailure = b.hasFailure || err != nil
+	b.hasFailure = b.hasFailure || err != nil || completed.response.QueueLength > 0
 	if b.awaitedCount > 0 && (b.hasFailure || len(b.completed) >= b.awaitedCount) {
 		b.awaitedCount = 0
 		async.Notify(b.wake)

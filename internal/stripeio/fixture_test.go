@@ -43,7 +43,9 @@ type fixture struct {
 	stallInterval int
 	// drawLatency, if set, maps a server's latency to that of one request. It runs under mutex.
 	drawLatency func(time.Duration) time.Duration
-	reports     []*protocol.ReportFragmentsRequest
+	// queueLengths holds each server's answer to a read with an alternative, or 0 to serve it.
+	queueLengths [serverCount + 1]uint32
+	reports      []*protocol.ReportFragmentsRequest
 }
 
 type copyID struct {
@@ -99,6 +101,10 @@ func (f *fixture) startServer(id uint32) {
 				stored := f.fragments[copyID{request.DiskId, protocol.FragmentID(request.FragmentId)}]
 				if stored == nil {
 					return protocol.Errorf(protocol.Code_NOT_FOUND, "fragment not found")
+				}
+				if request.HasAlternative && f.queueLengths[id] > 0 {
+					call.Reply(&protocol.ReadFragmentResponse{QueueLength: f.queueLengths[id]})
+					return nil
 				}
 				data := stored.data[request.FirstBlock*checksum.BlockSize : min(int(request.FirstBlock+request.BlockCount)*checksum.BlockSize, len(stored.data))]
 				f.readBytes += len(data)

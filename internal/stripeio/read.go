@@ -35,6 +35,8 @@ type reading struct {
 	firstBlock, blockCount int
 	// isSpread lets the read use parity fragments and caches to spread load, although no server is failing.
 	isSpread bool
+	// isTiered means that the cluster has both flash and hard disks.
+	isTiered bool
 	// copyCount is the number of servers that serve each fragment: its disk's, and copyCount-1 caches.
 	// It is 0 if the read must not use a cache.
 	copyCount int
@@ -91,7 +93,8 @@ func (t *Transfer) newReading(
 		blocks: make([]*buffer.Buffer, len(stripe.DiskIds)),
 	}
 	requestBytes := min(r.blockCount*checksum.BlockSize, r.stripe.FragmentSize()-r.firstBlock*checksum.BlockSize)
-	r.initialize(r.transfer.router.Pool(), &r.transfer.reads, r.required.getCount(), requestBytes)
+	r.isTiered = t.getPickers().primary.IsTiered()
+	r.initialize(r.transfer.router.Pool(), r.selectTracker(), r.required.getCount(), requestBytes)
 	deadline, _ := ctx.Deadline()
 	r.deadline = cmp.Or(deadline, r.startedAt.Add(r.transfer.Timeout))
 	return r
@@ -199,6 +202,7 @@ func (r *reading) startRead(chosen source) {
 		fragmentID:     r.stripe.FragmentID(chosen.fragmentIndex),
 		cacheNode:      chosen.cacheNode,
 		allowsRedirect: r.copyCount == 1 && !r.redirected.has(chosen.fragmentIndex),
+		hasAlternative: r.hasAlternative(chosen.fragmentIndex),
 	}
 	if read.cacheNode == nil {
 		r.started |= 1 << read.fragmentIndex
@@ -206,12 +210,15 @@ func (r *reading) startRead(chosen source) {
 	r.start(r.view, read, rpc.Request{
 		Method: protocol.Method_READ_FRAGMENT,
 		Message: &protocol.ReadFragmentRequest{
-			DiskId:     read.diskID,
-			FragmentId: read.fragmentID[:],
-			FirstBlock: uint32(r.firstBlock),
-			BlockCount: uint32(r.blockCount),
-			CopyCount:  uint32(r.copyCount),
-			UseCache:   read.cacheNode != nil,
+			DiskId:         read.diskID,
+			FragmentId:     read.fragmentID[:],
+			FirstBlock:     uint32(r.firstBlock),
+			BlockCount:     uint32(r.blockCount),
+			CopyCount:      uint32(r.copyCount),
+			UseCache:       read.cacheNode != nil,
+			HasAlternative: read.hasAlternative,
+			// Only rebuilds read without spreading.
+			IsBackground: !r.isSpread,
 		},
 		Response: &read.response,
 		IsBulk:   r.requestBytes > bulkBytes,
@@ -226,6 +233,11 @@ func (r *reading) recordCall(read *call) {
 		read.payload.Release()
 		r.started &^= 1 << read.fragmentIndex
 		r.redirected |= 1 << read.fragmentIndex
+		return
+	}
+	if read.err == nil && read.response.QueueLength > 0 && read.hasAlternative {
+		read.payload.Release()
+		r.started &^= 1 << read.fragmentIndex
 		return
 	}
 	data := read.payload.GetBytes()

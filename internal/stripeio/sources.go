@@ -73,13 +73,17 @@ type source struct {
 	cost float64
 }
 
-// appendSources fills an empty slice with one source for each of candidates, the best one first.
-//
-// If the read needs k fragments anyway, any k cost the same requests, so it prefers fast servers and otherwise picks
-// at random. A bulk read does that only if it is hot, since decoding costs CPU time in proportion to its size.
-func (r *reading) appendSources(sources []source, candidates fragmentSet) []source {
+// acceptsParity reports whether any k fragments cost the same requests as the required ones. For a bulk read that
+// counts only if it is hot, since decoding costs CPU time in proportion to its size.
+func (r *reading) acceptsParity() bool {
 	needsAllData := r.required.getCount() == int(r.stripe.DataFragmentCount)
-	acceptsParity := r.isSpread && needsAllData && (r.stripe.Size <= bulkBytes || r.copyCount > 1)
+	return r.isSpread && needsAllData && (r.stripe.Size <= bulkBytes || r.copyCount > 1)
+}
+
+// appendSources fills an empty slice with one source for each of candidates, the best one first.
+// If the read accepts parity, it prefers fast disks and servers, and otherwise picks at random.
+func (r *reading) appendSources(sources []source, candidates fragmentSet) []source {
+	acceptsParity := r.acceptsParity()
 	for index, diskID := range r.stripe.DiskIds {
 		if !candidates.has(index) {
 			continue
@@ -88,7 +92,7 @@ func (r *reading) appendSources(sources []source, candidates fragmentSet) []sour
 		nodeID := cmp.Or(added.cacheNode.GetId(), r.view.Disk(diskID).GetNodeId())
 		switch {
 		case acceptsParity:
-			added.cost += r.tracker.considerServer(nodeID)
+			added.cost += r.tracker.considerServer(nodeID) + r.computeDiskCost(index)
 		case !r.required.has(index):
 			added.cost++
 		case added.health == slow:

@@ -35,6 +35,7 @@ type Transfer struct {
 	router         *routing.Router
 	pickers        atomic.Pointer[pickers]
 	reads, writes  tracker
+	hardDiskReads  tracker
 	copyCounts     copyCounts
 	reportLimiter  *rate.Limiter
 	preconnectOnce sync.Once
@@ -53,6 +54,7 @@ func New(router *routing.Router) *Transfer {
 		Timeout:       DefaultTimeout,
 		router:        router,
 		reads:         newTracker(minReadHedgeDelay),
+		hardDiskReads: newTracker(minReadHedgeDelay),
 		writes:        newTracker(minWriteHedgeDelay),
 		reportLimiter: rate.NewLimiter(reportsPerSecond, reportsPerSecond),
 	}
