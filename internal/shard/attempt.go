@@ -114,10 +114,12 @@ func (t *transaction) queueStripeDeletion(stripe *protocol.Stripe) {
 }
 
 // queueAttemptDeletion queues the deletion of every copy of a stripe. attempt may be nil.
-func (t *transaction) queueAttemptDeletion(attempt *row.Attempt) {
+// It returns the cost of the index rows that it wrote, in rows of a tick's budget.
+func (t *transaction) queueAttemptDeletion(attempt *row.Attempt) (indexCost int) {
 	if attempt == nil {
-		return
+		return 0
 	}
+	previousRowCount := t.indexRowCount
 	t.updateIndex(attempt, nil)
 	t.queueStripeDeletion(attempt.Stripe)
 	for _, retired := range attempt.RetiredCopies {
@@ -127,6 +129,7 @@ func (t *transaction) queueAttemptDeletion(attempt *row.Attempt) {
 		t.dropAttempt(repairAttemptID[:])
 	}
 	t.dropAttempt(attempt.Stripe.AttemptId)
+	return int(t.indexRowCount-previousRowCount) / 2
 }
 
 // listRepairAttempts returns the distinct repair attempts that staged a retained copy of the stripe.

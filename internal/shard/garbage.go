@@ -83,7 +83,7 @@ func (t *transaction) takeRetiredVersion(versionNumber uint64) *row.Version {
 // collectGarbage queues the deletion of the garbage whose read lease has passed.
 func (t *transaction) collectGarbage() {
 	end := rowKey{}.addUint64(t.subtractFromShardTime(t.computeGarbageDelayMs()))
-	t.processQueue(queueGarbage, end, func(position, value []byte, _ *int) bool {
+	t.processQueue(queueGarbage, end, func(position, value []byte, budget *int) bool {
 		garbage := &row.Garbage{}
 		t.decodeRow(position, value, garbage)
 		slot, id := binary.BigEndian.Uint64(position), binary.BigEndian.Uint64(position[8:])
@@ -94,10 +94,10 @@ func (t *transaction) collectGarbage() {
 			t.queueRelease(garbage.Version.ContentId, nil)
 		case stripe == nil:
 		case slot < t.state.StaleGarbageMs || len(stripe.Replacements) > 0:
-			t.queueAttemptDeletion(t.getAttempt(stripe.AttemptId))
+			*budget -= t.queueAttemptDeletion(t.getAttempt(stripe.AttemptId))
 		default:
 			// Repair never touched the stripe, so its attempt row need not be read.
-			t.queueAttemptDeletion(&row.Attempt{Stripe: stripe})
+			*budget -= t.queueAttemptDeletion(&row.Attempt{Stripe: stripe})
 		}
 		return true
 	})
@@ -131,7 +131,7 @@ func (t *transaction) processReleases() {
 				return false
 			}
 			*budget--
-			t.queueAttemptDeletion(t.getAttempt(attemptID))
+			*budget -= t.queueAttemptDeletion(t.getAttempt(attemptID))
 		}
 		t.state.ReleasePosition = nil
 		if len(partID) == 0 {

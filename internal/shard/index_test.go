@@ -201,3 +201,16 @@ func TestIndexMismatchesAreCounted(t *testing.T) {
 		require.EqualValues(t, 3, r.countIndexMismatches())
 	}
 }
+
+func TestTickBudgetCountsIndexRows(t *testing.T) {
+	r := newReplica(t)
+	for range maxRowsPerQueue + 1 {
+		r.putObject("key")
+	}
+	r.indexAttempts(r.nowUnixMs + 1)
+	for len(r.shard.GetStats().DeleteQueues) == 0 {
+		r.applyTick(MaxTickElapsedMs)
+	}
+	require.EqualValues(t, maxRowsPerQueue/2, r.shard.GetStats().DeleteQueues[1].FragmentCount)
+	require.True(t, r.shard.GetStats().HasMoreWork)
+}
