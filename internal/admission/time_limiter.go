@@ -12,6 +12,9 @@ import (
 // each operation in Run, so that one long operation outside Run cannot stop the others.
 const timeLimiterWindow = time.Second
 
+// maxChargedDuration keeps an operation on a hung device from postponing the others long after the hang.
+const maxChargedDuration = time.Minute
+
 // TimeLimiter keeps the background work of a device within a share of its time. An operation is charged its whole
 // duration, the wait behind foreground I/O included, so background work slows down on a busy device.
 // A nil TimeLimiter sets no limit. Its methods may be called concurrently.
@@ -63,7 +66,7 @@ func (l *TimeLimiter) ChargeSince(startedAt time.Time) {
 	if l.readyAt.Before(windowStart) {
 		l.readyAt = windowStart
 	}
-	l.readyAt = l.readyAt.Add(time.Duration(float64(duration) / l.share))
+	l.readyAt = l.readyAt.Add(time.Duration(float64(min(duration, maxChargedDuration)) / l.share))
 	l.chargedTime += duration
 }
 

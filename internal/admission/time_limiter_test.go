@@ -37,3 +37,9 @@ func TestTimeLimiterDividesItsShareAmongCallers(t *testing.T) {
 		}
 	})
 }
+
+func TestTimeLimiterRecoversFromHang(t *testing.T) {
+	limiter := NewTimeLimiter(0.25)
+	limiter.ChargeSince(time.Now().Add(-time.Hour))
+	require.False(t, limiter.IsExhausted())
+}

@@ -22,6 +22,8 @@ type FS interface {
 	CreateDataFile(name string) (DataFile, error)
 	// OpenDataFile opens an existing file for reading and writing.
 	OpenDataFile(name string) (DataFile, error)
+	// ReadUncachedAt fills data from the device, whatever the page cache holds. offset is a multiple of PageSize.
+	ReadUncachedAt(name string, data []byte, offset int64) error
 	// CanFreePages reports whether a hole of one page frees that page, in the file system of a directory.
 	CanFreePages(directory string) (bool, error)
 	// FindMountPoint returns where the file system of an absolute path is mounted. The path need not exist.
@@ -49,7 +51,12 @@ type DataFile interface {
 	Truncate(size int64) error
 	// GetSize returns the size, holes included.
 	GetSize() (int64, error)
+	// ListExtents returns the ranges between the holes, in order. It reads no data.
+	ListExtents() ([]Extent, error)
 }
+
+// Extent is the bytes [Start, End) of a file.
+type Extent struct{ Start, End int64 }
 
 // CachedFile is a DataFile whose pages the kernel can pass to a socket without a copy.
 type CachedFile interface {

@@ -18,6 +18,8 @@ type memoryFile struct {
 	node     *inode
 	position int64
 	isClosed atomic.Bool
+	// bypassesCache is set for ReadUncachedAt.
+	bypassesCache bool
 }
 
 func (f *memoryFile) run(operation Operation, action func() error) error {
@@ -54,7 +56,12 @@ func (f *memoryFile) ReadAt(data []byte, offset int64) (int, error) {
 		count = int(max(min(int64(len(data)), f.node.size-offset), 0))
 		for remaining := data[:count]; len(remaining) > 0; {
 			chunk := remaining[:min(int64(len(remaining)), PageSize-offset%PageSize)]
-			if contents := f.node.pages[offset/PageSize]; contents != nil {
+			contents := f.getPageLocked(offset / PageSize)
+			if contents == badSector {
+				count -= len(remaining)
+				return syscall.EIO
+			}
+			if contents != nil {
 				copy(chunk, contents[offset%PageSize:])
 			} else {
 				clear(chunk)

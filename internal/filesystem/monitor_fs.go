@@ -59,6 +59,12 @@ func (f *monitoredFS) OpenDataFile(name string) (DataFile, error) {
 	return f.wrapDataFile(f.FS.OpenDataFile(name))
 }
 
+func (f *monitoredFS) ReadUncachedAt(name string, data []byte, offset int64) error {
+	defer f.monitor.reads.beginCall().Add(-1)
+	defer f.monitor.dataReadCount.Add(1)
+	return f.FS.ReadUncachedAt(name, data, offset)
+}
+
 func (f *monitoredFS) Remove(name string) error {
 	defer f.monitor.writes.beginCall().Add(-1)
 	return f.FS.Remove(name)
@@ -150,6 +156,11 @@ func (f *monitoredDataFile) ReadAt(data []byte, offset int64) (int, error) {
 	defer f.monitor.reads.beginCall().Add(-1)
 	defer f.monitor.dataReadCount.Add(1)
 	return f.DataFile.ReadAt(data, offset)
+}
+
+func (f *monitoredDataFile) ListExtents() ([]Extent, error) {
+	defer f.monitor.reads.beginCall().Add(-1)
+	return f.DataFile.ListExtents()
 }
 
 func (f *monitoredDataFile) WriteVectorAt(buffers [][]byte, offset int64) error {

@@ -87,7 +87,8 @@ func (x *index) loadCheckpoint(storeID uint64) error {
 
 func (x *index) isCheckpointUrgentLocked() bool {
 	changeCount := max(x.recent.countChanges(), x.recentUnconfirmed.countChanges())
-	return changeCount >= checkpointEntryCount || x.recentBytes >= checkpointBytes
+	// A rebuild reads no data, so its bytes do not measure the work that a crash would repeat.
+	return (changeCount >= checkpointEntryCount) || ((x.recentBytes >= checkpointBytes) && !x.state.IsRebuilding)
 }
 
 // getBacklog reports whether there is anything to checkpoint, whether that is urgent,

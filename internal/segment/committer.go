@@ -33,6 +33,10 @@ type committer struct {
 	file filesystem.DataFile
 	// position is 0 while the committer has no open segment.
 	position Position
+	// summaryRecords holds the encoded records of the open segment.
+	summaryRecords []byte
+	// committedHeader is the group.previousHeader of the next commit, and latestHeader that of the next group.
+	committedHeader, latestHeader []byte
 	// budgetBytes may be written before the free space is measured again.
 	budgetBytes int64
 
@@ -132,7 +136,9 @@ func (c *committer) appendFragments() error {
 		moved := c.appended[i].moved
 		added := change{id: written.id, previous: moved, next: written.entry, isNew: !moved.isPresent()}
 		c.changes = append(c.changes, added)
+		c.summaryRecords = appendSummaryRecord(c.summaryRecords, written)
 	}
+	c.committedHeader, c.latestHeader = c.latestHeader, c.committedHeader
 	c.position = end
 	s.index.apply(c.changes, end)
 	c.timing.writtenBytes = size
@@ -172,6 +178,7 @@ func (c *committer) writeDurably(offset int64) error {
 func (c *committer) layOutCommit() Position {
 	c.records, c.vector = c.records[:0], c.vector[:0]
 	segmentID, page := c.position.getSegmentID(), c.position.getPage()
+	previousHeader := c.committedHeader
 	for groupIndex, remaining := 0, c.appended; len(remaining) > 0; groupIndex++ {
 		if groupIndex == len(c.headerPages) {
 			c.headerPages = append(c.headerPages, make([]byte, pageSize))
@@ -192,7 +199,10 @@ func (c *committer) layOutCommit() Position {
 			}
 			next.dataPage = next.getEndPage()
 		}
-		encodeHeader(c.headerPages[groupIndex], c.store.identity.Salt, group{c.position.getPage(), c.records[firstRecord:]})
+		written := group{c.position.getPage(), c.records[firstRecord:], previousHeader}
+		body := encodeHeader(c.headerPages[groupIndex], c.store.identity.Salt, written)
+		c.latestHeader = append(byteOrder.AppendUint32(c.latestHeader[:0], page), body...)
+		previousHeader = c.latestHeader
 		page = next.dataPage
 	}
 	return newPosition(segmentID, page)
@@ -228,14 +238,21 @@ func (c *committer) hasSegment() bool { return c.position != 0 }
 
 // sealSegment makes the next commit open a new segment.
 func (c *committer) sealSegment() {
-	c.closeFile()
+	c.finishSegment()
 	if c.hasSegment() {
 		c.store.index.sealSegment(c.position.getSegmentID())
 		c.position = 0
 	}
 }
 
-func (c *committer) closeFile() {
+// finishSegment closes the file, and passes its records to the summarizer.
+func (c *committer) finishSegment() {
+	if len(c.summaryRecords) > 0 {
+		c.store.summarizer.enqueueSummary(pendingSummary{c.position.getSegmentID(), c.summaryRecords})
+		c.budgetBytes -= getOffset(countPages(int64(len(c.summaryRecords) + summaryTrailerSize)))
+	}
+	c.summaryRecords = nil
+	c.committedHeader = c.committedHeader[:0]
 	if c.file != nil {
 		// Every commit has been synced.
 		_ = c.file.Close()

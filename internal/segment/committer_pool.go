@@ -78,7 +78,7 @@ func (p *committerPool) run() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, c := range p.committers {
-		c.closeFile()
+		c.finishSegment()
 	}
 }
 

@@ -108,7 +108,7 @@ func (m *maintainer) moveFragments(segmentID uint32, write func([]writeRequest))
 
 // prepareMove reads a fragment. Its request sends the old location to moved, or a zero location on a failure.
 func (s *Store) prepareMove(id protocol.FragmentID, moved chan<- location) (writeRequest, error) {
-	found, data, err := s.readVerified(id)
+	found, data, err := s.readVerified(id, true)
 	if err != nil {
 		return writeRequest{}, err
 	}

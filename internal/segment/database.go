@@ -73,7 +73,7 @@ func openDatabase(store *Store) (*database, error) {
 }
 
 func (d *database) fail(err error) error {
-	if pebble.IsCorruptionError(err) {
+	if pebble.IsCorruptionError(err) || d.store.isBadSectorError(err) {
 		return d.store.fail(fmt.Errorf("%w: %w", ErrIndexCorrupt, err))
 	}
 	return d.store.fail(d.store.classifyIndexError(err))

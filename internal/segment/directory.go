@@ -18,16 +18,17 @@ const formatVersion = 1
 
 // Names in a store's directory.
 const (
-	lockName          = "LOCK"
-	formatName        = "FORMAT"
-	formatCopyName    = "FORMAT.copy"
-	checkpointName    = "CHECKPOINT"
-	indexLinkName     = "INDEX_LINK"
-	ballastName       = "BALLAST"
-	indexDirectory    = "index"
-	discardDirectory  = "index.discarded"
-	segmentsDirectory = "segments"
-	deletesDirectory  = "deletes"
+	lockName           = "LOCK"
+	formatName         = "FORMAT"
+	formatCopyName     = "FORMAT.copy"
+	checkpointName     = "CHECKPOINT"
+	indexLinkName      = "INDEX_LINK"
+	ballastName        = "BALLAST"
+	indexDirectory     = "index"
+	discardDirectory   = "index.discarded"
+	segmentsDirectory  = "segments"
+	deletesDirectory   = "deletes"
+	summariesDirectory = "summaries"
 )
 
 const (
@@ -82,23 +83,35 @@ func (s *Store) openDirectory() error {
 		return fmt.Errorf("the directory cannot be locked; another process may be using it: %w", err)
 	}
 	s.lock = lock
-	contents, err := filesystem.ReadFile(fileSystem, s.joinPath(formatName))
+	err = s.openIdentity()
+	if err != nil {
+		return err
+	}
+	// On a full disk, a new directory needs the ballast's space.
+	err = s.adjustBallast()
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{segmentsDirectory, deletesDirectory, summariesDirectory} {
+		if err := fileSystem.MkdirAll(s.joinPath(name), 0o700); err != nil {
+			return err
+		}
+	}
+	return filesystem.SyncDirectory(fileSystem, s.options.Directory)
+}
+
+func (s *Store) openIdentity() error {
+	contents, err := filesystem.ReadFile(s.options.FS, s.joinPath(formatName))
+	if s.isBadSectorError(err) {
+		return s.loadIdentity(nil)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		contents, err = s.formatDirectory()
 	}
 	if err != nil {
 		return err
 	}
-	err = s.loadIdentity(contents)
-	if err != nil {
-		return err
-	}
-	for _, name := range []string{segmentsDirectory, deletesDirectory} {
-		if err := fileSystem.MkdirAll(s.joinPath(name), 0o700); err != nil {
-			return err
-		}
-	}
-	return errors.Join(filesystem.SyncDirectory(fileSystem, s.options.Directory), s.adjustBallast())
+	return s.loadIdentity(contents)
 }
 
 func (s *Store) formatDirectory() ([]byte, error) {

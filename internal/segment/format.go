@@ -15,11 +15,12 @@ const pageSize = filesystem.PageSize
 
 // Layout of a header page, which holds two identical copies of the header.
 const (
-	headerMagic       = 0x31535043 // "CPS1", little-endian
-	headerCopySize    = pageSize / 2
-	headerPrefixSize  = 12
-	headerChecksumAt  = headerCopySize - 8
-	headerRecordSpace = headerChecksumAt - headerPrefixSize
+	headerMagic      = 0x31535043 // "CPS1", little-endian
+	headerCopySize   = pageSize / 2
+	headerPrefixSize = 12
+	headerChecksumAt = headerCopySize - 8
+	// A header uses at most half of its space, so that the previous header fits after it. v0.1.0 used all of it.
+	headerRecordSpace = headerChecksumAt/2 - headerPrefixSize
 	recordPrefixSize  = protocol.FragmentIDSize + 12
 )
 
@@ -114,13 +115,24 @@ type group struct {
 	commitPage uint32
 	// records is not empty.
 	records []record
+	// previousHeader is the header of the segment's previous group, with its page in place of the magic number.
+	// So each header but the last is in two sectors. It is empty or zero in a first group, and in those of v0.1.0.
+	previousHeader []byte
+}
+
+func (g group) parsePreviousGroup() (group, bool) {
+	if len(g.previousHeader) < headerPrefixSize {
+		return group{}, false
+	}
+	return parseRecords(g.previousHeader, newPosition(g.records[0].segmentID, byteOrder.Uint32(g.previousHeader)))
 }
 
 func (g group) getHeaderPage() uint32 { return g.records[0].headerPage }
 func (g group) getEndPage() uint32    { return g.records[len(g.records)-1].getEndPage() }
 
 // encodeHeader fills page. The checksum binds it to its position, so a misplaced page is not a header.
-func encodeHeader(page []byte, salt uint64, g group) {
+// body is the part of page from the end of the magic number to the end of the records.
+func encodeHeader(page []byte, salt uint64, g group) (body []byte) {
 	clear(page[:headerCopySize])
 	encoded := byteOrder.AppendUint32(page[:0], headerMagic)
 	encoded = byteOrder.AppendUint32(encoded, g.commitPage)
@@ -130,9 +142,11 @@ func encodeHeader(page []byte, salt uint64, g group) {
 		encoded = byteOrder.AppendUint32(encoded, r.size)
 		encoded = append(byteOrder.AppendUint64(encoded, r.seed), r.table...)
 	}
+	copy(page[len(encoded):headerChecksumAt], g.previousHeader)
 	position := newPosition(g.records[0].segmentID, g.getHeaderPage())
 	byteOrder.PutUint64(page[headerChecksumAt:], hashHeader(page, salt, position))
 	copy(page[headerCopySize:pageSize], page[:headerCopySize])
+	return encoded[4:]
 }
 
 func hashHeader(header []byte, salt uint64, position Position) uint64 {
@@ -143,7 +157,7 @@ func hashHeader(header []byte, salt uint64, position Position) uint64 {
 func parseHeader(page []byte, salt uint64, position Position) (group, bool) {
 	for header := range slices.Chunk(page[:pageSize], headerCopySize) {
 		if byteOrder.Uint32(header) == headerMagic && byteOrder.Uint64(header[headerChecksumAt:]) == hashHeader(header, salt, position) {
-			return parseRecords(header, position)
+			return parseRecords(header[:headerChecksumAt], position)
 		}
 	}
 	return group{}, false
@@ -152,7 +166,7 @@ func parseHeader(page []byte, salt uint64, position Position) (group, bool) {
 func parseRecords(header []byte, position Position) (group, bool) {
 	parsed := group{commitPage: byteOrder.Uint32(header[4:])}
 	next := location{segmentID: position.getSegmentID(), headerPage: position.getPage(), dataPage: position.getPage() + 1}
-	remaining := header[headerPrefixSize:headerChecksumAt]
+	remaining := header[headerPrefixSize:]
 	for range byteOrder.Uint32(header[8:]) {
 		if len(remaining) < recordPrefixSize {
 			return group{}, false
@@ -168,6 +182,7 @@ func parseRecords(header []byte, position Position) (group, bool) {
 		})
 		next.dataPage, remaining = next.getEndPage(), remaining[end:]
 	}
+	parsed.previousHeader = slices.Clone(remaining)
 	return parsed, len(parsed.records) > 0
 }
 

@@ -52,7 +52,7 @@ func (s *Store) scrubFormatFile(name string) error {
 		return err
 	}
 	contents, err := filesystem.ReadFile(s.options.FS, path)
-	if err != nil || isIdentityIntact(contents) {
+	if !s.isBadSectorError(err) && ((err != nil) || isIdentityIntact(contents)) {
 		return err
 	}
 	s.options.Logger.Warn("restoring a corrupt file", "name", name)

@@ -32,6 +32,19 @@ func (x *index) isSealedLocked(segmentID uint32) bool {
 	return (segmentID < x.state.Position.getSegmentID()) && !slices.Contains(x.openSegmentIDs, segmentID)
 }
 
+// listSealedSegments returns those with a live fragment, in order.
+func (x *index) listSealedSegments() (segmentIDs []uint32) {
+	x.mutex.RLock()
+	for segmentID, usage := range x.segments {
+		if (usage.fragmentCount > 0) && x.isSealedLocked(segmentID) {
+			segmentIDs = append(segmentIDs, segmentID)
+		}
+	}
+	x.mutex.RUnlock()
+	slices.Sort(segmentIDs)
+	return segmentIDs
+}
+
 func (x *index) getFirstUnsealedID() uint32 {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()

@@ -88,6 +88,7 @@ func (s *Store) hasMoved(id protocol.FragmentID, found entry, removalCount uint6
 	return err != nil || current.location != found.location
 }
 
+// readBlocks bypasses the entry cache and the page cache unless shouldCache is set.
 func (s *Store) readBlocks(id protocol.FragmentID, blocks BlockRange, shouldCache bool) (entry, *buffer.Buffer, error) {
 	for {
 		removalCount := s.index.removalCount.Load()
@@ -100,7 +101,7 @@ func (s *Store) readBlocks(id protocol.FragmentID, blocks BlockRange, shouldCach
 			return entry{}, nil, protocol.Errorf(protocol.Code_INVALID_RANGE, "fragment %s has %d bytes, so %d blocks from block %d select nothing",
 				id, found.size, blocks.Count, blocks.First)
 		}
-		data, err := s.readExtent(found.segmentID, offset, size)
+		data, err := s.readExtent(found.segmentID, offset, size, shouldCache)
 		if s.hasMoved(id, found, removalCount) {
 			data.Release()
 			continue
@@ -125,12 +126,16 @@ func (s *Store) findFragment(id protocol.FragmentID, shouldCache bool) (entry, e
 	return found, err
 }
 
-func (s *Store) readExtent(segmentID uint32, offset, size int64) (*buffer.Buffer, error) {
-	data := buffer.Get(int(size))
-	err := s.files.use(segmentID, func(file filesystem.DataFile) error {
-		_, err := file.ReadAt(data.Bytes, offset)
-		return err
-	})
+func (s *Store) readExtent(segmentID uint32, offset, size int64, shouldCache bool) (data *buffer.Buffer, err error) {
+	data = buffer.Get(int(size))
+	if shouldCache {
+		err = s.files.use(segmentID, func(file filesystem.DataFile) error {
+			_, err := file.ReadAt(data.Bytes, offset)
+			return err
+		})
+	} else {
+		err = s.options.FS.ReadUncachedAt(s.getFilePath(segmentsDirectory, segmentID), data.Bytes, offset)
+	}
 	if err != nil {
 		data.Release()
 		return nil, err
@@ -151,10 +156,10 @@ func (s *Store) GetChecksum(id protocol.FragmentID) (uint64, error) {
 	return checksum.HashTable(found.table), nil
 }
 
-// Verify reads a fragment, checks it against its table, and records the result
+// Verify reads a fragment from the device, checks it against its table, and records the result
 // for GetChecksum. It returns the fragment's size, also with CORRUPT.
 func (s *Store) Verify(id protocol.FragmentID) (size int, err error) {
-	found, data, err := s.readVerified(id)
+	found, data, err := s.readVerified(id, false)
 	data.Release()
 	if isCorrupt := err != nil; found.isPresent() && found.isCorrupt != isCorrupt {
 		if err := s.submit(task{action: func() error { return s.markCorrupt(id, found.location, isCorrupt) }}); err != nil {
@@ -165,8 +170,8 @@ func (s *Store) Verify(id protocol.FragmentID) (size int, err error) {
 }
 
 // readVerified returns a present entry with nil or with CORRUPT only.
-func (s *Store) readVerified(id protocol.FragmentID) (entry, *buffer.Buffer, error) {
-	found, data, err := s.readBlocks(id, allBlocks, false)
+func (s *Store) readVerified(id protocol.FragmentID, shouldCache bool) (entry, *buffer.Buffer, error) {
+	found, data, err := s.readBlocks(id, allBlocks, shouldCache)
 	if err != nil {
 		return found, nil, err
 	}

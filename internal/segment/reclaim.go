@@ -46,6 +46,7 @@ func (m *maintainer) unlinkOrPunch(segmentID uint32, garbage []location) error {
 		delete(m.punchedSegments, segmentID)
 		if err == nil {
 			s.reclaimedBytes.Add(s.index.releaseRetainedSpace(segmentID))
+			err = s.removeSummary(segmentID)
 		}
 		return err
 	}

@@ -136,7 +136,8 @@ func TestFullDiskReadsDeletesAndRecovers(t *testing.T) {
 					writeEach(t, store, fragments[:60]...)
 					memory.SetCapacity(memory.GetAllocatedBytes("/") + 2*pageSize)
 				} else {
-					memory.SetCapacity(memory.GetAllocatedBytes("/") + minReserveBytes + 60*(68<<10))
+					const summaryBytes = 14 * pageSize
+					memory.SetCapacity(memory.GetAllocatedBytes("/") + minReserveBytes + 60*(68<<10) + summaryBytes)
 					store.Write(fragments[0], func(error) {})
 					writeEach(t, store, fragments[:60]...)
 				}

@@ -1,14 +1,10 @@
 package segment
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"io"
 	"math"
 	"slices"
 
-	"github.com/curlew-genomics/cpstore/internal/checksum"
 	"github.com/curlew-genomics/cpstore/internal/filesystem"
 )
 
@@ -23,6 +19,10 @@ func (m *maintainer) recoverStore() error {
 		}
 	}
 	segmentIDs, err := s.listFiles(segmentsDirectory)
+	if err != nil {
+		return err
+	}
+	err = s.removeStaleSummaries(segmentIDs)
 	if err != nil {
 		return err
 	}
@@ -70,112 +70,6 @@ func (m *maintainer) recoverStore() error {
 	return nil
 }
 
-// replaySegment adds the groups from start on to the index.
-func (m *maintainer) replaySegment(start Position) error {
-	s, segmentID := m.store, start.getSegmentID()
-	// The last commit may be in the page cache only, and a repeated write would be acknowledged from it.
-	if err := filesystem.SyncAndEvict(s.options.FS, s.getFilePath(segmentsDirectory, segmentID)); err != nil {
-		return err
-	}
-	var groups []group
-	var gaps []pageRange
-	page := start.getPage()
-	addGap := func(end uint32) {
-		if page < end {
-			gaps = append(gaps, pageRange{page, end})
-		}
-	}
-	err := s.scanGroups(start, math.MaxUint32, func(g group) (bool, error) {
-		addGap(g.getHeaderPage())
-		groups, page = append(groups, g), g.getEndPage()
-		return true, nil
-	})
-	if err != nil {
-		return err
-	}
-	info, err := s.options.FS.Stat(s.getFilePath(segmentsDirectory, segmentID))
-	if err != nil {
-		return err
-	}
-	addGap(countPages(info.Size()))
-	for _, g := range groups {
-		// A later commit proves that this one was synced.
-		if err := m.replayGroup(g, g.commitPage == groups[len(groups)-1].commitPage); err != nil {
-			return err
-		}
-	}
-	// No header describes these pages: they are holes, or what is left of a torn commit.
-	if err := m.punchHoles(segmentID, gaps); err != nil && !filesystem.IsFull(err) {
-		return err
-	}
-	s.index.apply(nil, newPosition(segmentID+1, 0))
-	if _, isUrgent, _ := s.index.getBacklog(); !isUrgent || !s.index.state.IsRebuilding {
-		return nil
-	}
-	write, err := m.prepareCheckpoint()
-	if err != nil {
-		return err
-	}
-	return write()
-}
-
-func (m *maintainer) replayGroup(g group, mayBeTorn bool) error {
-	x := m.store.index
-	for _, r := range g.records {
-		isIntact, err := m.checkRecord(r, mayBeTorn)
-		if err != nil {
-			return err
-		}
-		if !isIntact {
-			m.addGarbage(r.location, notLogged)
-			continue
-		}
-		previous, err := x.get(r.id)
-		if err != nil {
-			return err
-		}
-		if previous.isPresent() {
-			m.addGarbage(previous.location, notLogged)
-		}
-		// A second copy may be a write that followed the delete of the first, so it is unconfirmed too.
-		x.apply([]change{{id: r.id, previous: previous, next: r.entry, isNew: true}}, 0)
-	}
-	return nil
-}
-
-// checkRecord reports whether a record is neither torn nor, in a rebuild, punched.
-// It does not look for other corruption, which is the scrubber's job.
-func (m *maintainer) checkRecord(r record, mayBeTorn bool) (bool, error) {
-	s := m.store
-	if !mayBeTorn {
-		if !s.index.state.IsRebuilding {
-			return true, nil
-		}
-		// The tombstones of old deletes are gone, so a hole is what marks them.
-		firstPage, err := s.readExtent(r.segmentID, getOffset(r.dataPage), pageSize)
-		if err != nil {
-			return false, ignoreEOF(err)
-		}
-		defer firstPage.Release()
-		if !bytes.Equal(firstPage.Bytes, zeroPage[:]) {
-			return true, nil
-		}
-	}
-	data, err := s.readExtent(r.segmentID, getOffset(r.dataPage), getOffset(countPages(int64(r.size))))
-	if err != nil {
-		return false, ignoreEOF(err)
-	}
-	defer data.Release()
-	return checksum.VerifyBlocks(r.table, r.seed, 0, data.Bytes[:r.size]) == nil, nil
-}
-
-func ignoreEOF(err error) error {
-	if errors.Is(err, io.EOF) {
-		return nil
-	}
-	return err
-}
-
 // replayDeletes applies every delete log, and returns the highest segment ID in them.
 // A tombstone names a location, so applying an old one again is harmless.
 func (m *maintainer) replayDeletes() (lastSegmentID uint32, err error) {
@@ -185,7 +79,7 @@ func (m *maintainer) replayDeletes() (lastSegmentID uint32, err error) {
 	}
 	for _, number := range m.log.numbers {
 		m.log.lastNumber = max(m.log.lastNumber, number)
-		contents, err := readSyncedFile(s.options.FS, s.getFilePath(deletesDirectory, number))
+		contents, err := s.salvageSyncedFile(s.getFilePath(deletesDirectory, number))
 		if err != nil {
 			return 0, err
 		}
@@ -207,12 +101,4 @@ func (m *maintainer) replayDeletes() (lastSegmentID uint32, err error) {
 		}
 	}
 	return lastSegmentID, nil
-}
-
-// readSyncedFile returns contents that a power loss can no longer take back.
-func readSyncedFile(fileSystem filesystem.FS, path string) ([]byte, error) {
-	if err := filesystem.SyncAndEvict(fileSystem, path); err != nil {
-		return nil, err
-	}
-	return filesystem.ReadFile(fileSystem, path)
 }

@@ -247,7 +247,7 @@ func TestRecoveryContinuesAfterDamage(t *testing.T) {
 		fragments := newFragments(6, 5000)
 		writeEach(t, store, fragments...)
 		crashed := memory.CrashClone()
-		// Fragment 0 loses one copy of its header, 1 loses both, 2 has corrupt data and 3 is a hole.
+		// Fragment 0 loses one copy of its header, 1 both in its page, 2 has corrupt data and 3 is a hole.
 		path, headerOffset, _ := findPage(t, store, fragments[0])
 		flipBit(t, crashed, path, headerOffset+20)
 		_, headerOffset, _ = findPage(t, store, fragments[1])
@@ -262,8 +262,8 @@ func TestRecoveryContinuesAfterDamage(t *testing.T) {
 
 		recovered := openTestStore(t, crashed)
 		defer recovered.Close()
-		requirePresence(t, recovered, true, fragments[0], fragments[4], fragments[5])
-		requirePresence(t, recovered, false, fragments[1], fragments[3])
+		requirePresence(t, recovered, true, fragments[0], fragments[1], fragments[4], fragments[5])
+		requirePresence(t, recovered, false, fragments[3])
 		_, err = recovered.Verify(fragments[2].ID)
 		testutil.RequireCode(t, protocol.Code_CORRUPT, err)
 	})

@@ -112,6 +112,7 @@ func TestRewriteFreesSpaceOnFullDisk(t *testing.T) {
 		for store.GetStats().FreeBytes >= smallSize+pageSize {
 			fragments = append(fragments, newFragment(len(fragments), smallSize))
 			writeEach(t, store, fragments[len(fragments)-1])
+			synctest.Wait() // A summary takes space too.
 		}
 		refused := newFragment(len(fragments), smallSize)
 		testutil.RequireCode(t, protocol.Code_DISK_FULL, writeAll(store, refused)[0])

@@ -24,20 +24,26 @@ func (s *Store) ScanFragments(cursor []byte, limit int) (ids []protocol.Fragment
 }
 
 // listSegmentFragments returns the live fragments of a sealed segment. It runs on the maintainer.
-// If a header is damaged or unreadable, it has to scan the whole index.
+// If it has no summary and a header is damaged or unreadable, it has to scan the whole index.
 func (s *Store) listSegmentFragments(segmentID uint32) ([]protocol.FragmentID, error) {
 	expectedCount := s.index.getUsage(segmentID).fragmentCount
 	if expectedCount == 0 {
 		return nil, nil
 	}
 	var ids []protocol.FragmentID
-	err := s.scanGroups(newPosition(segmentID, 0), math.MaxUint32, func(g group) (bool, error) {
+	addLiveRecords := func(g group) (bool, error) {
 		live, err := s.findLiveRecords(g, len(g.records))
 		for _, r := range live {
 			ids = append(ids, r.id)
 		}
 		return uint64(len(ids)) < expectedCount, err
-	})
+	}
+	records, err := s.readSummary(segmentID)
+	if err == nil {
+		_, err = addLiveRecords(group{records: records})
+	} else {
+		err = s.scanGroups(newPosition(segmentID, 0), math.MaxUint32, addLiveRecords)
+	}
 	if uint64(len(ids)) == expectedCount || isOutOfDescriptors(err) {
 		return ids, err
 	}
@@ -77,7 +83,7 @@ func (s *Store) scanGroups(start Position, endPage uint32, visit func(group) (bo
 	defer chunk.Release()
 	return s.files.use(segmentID, func(file filesystem.DataFile) error {
 		for page, pageCount := start.getPage(), uint32(1); page < endPage; {
-			count, err := file.ReadAt(chunk.Bytes[:min(pageCount, endPage-page)*pageSize], getOffset(page))
+			count, err := s.salvagePages(file, chunk.Bytes[:min(pageCount, endPage-page)*pageSize], getOffset(page))
 			if err != nil && !errors.Is(err, io.EOF) {
 				return err
 			}

@@ -60,6 +60,7 @@ type Store struct {
 	index      *index
 	files      *fileCache
 	committers *committerPool
+	summarizer *summarizer
 	tasks      chan task
 	// checkpointRequests wakes the maintainer.
 	checkpointRequests chan struct{}
@@ -122,6 +123,7 @@ func openStore(options Options) (*Store, error) {
 	s.committers = newCommitterPool(s)
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.files = newFileCache(s)
+	s.summarizer = newSummarizer(s)
 	maintainer := newMaintainer(s)
 	err := s.openDirectory()
 	if err == nil {
@@ -137,12 +139,13 @@ func openStore(options Options) (*Store, error) {
 		s.cancel(err)
 		return nil, errors.Join(s.Err(), s.release())
 	}
-	committerDone := make(chan struct{})
+	committing, endCommitting := context.WithCancel(context.Background())
 	s.running.Go(func() {
-		defer close(committerDone)
+		defer endCommitting()
 		s.committers.run()
 	})
-	s.running.Go(func() { maintainer.run(committerDone) })
+	s.running.Go(func() { maintainer.run(committing.Done()) })
+	s.running.Go(func() { s.summarizer.run(committing) })
 	return s, nil
 }
 

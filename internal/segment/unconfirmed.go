@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"context"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -71,6 +72,7 @@ func (s *Store) updateFragments(ids []protocol.FragmentID, update func(protocol.
 	if len(ids) == 0 {
 		return nil
 	}
+	s.waitForUnconfirmedBacklog()
 	return s.submit(task{action: func() error {
 		if s.index.isUnconfirmedBacklogFull() {
 			return s.newBacklogError()
@@ -83,6 +85,17 @@ func (s *Store) updateFragments(ids []protocol.FragmentID, update func(protocol.
 		}
 		return nil
 	}})
+}
+
+// waitForUnconfirmedBacklog paces the confirmation of a rebuilt index. Each refusal would end the collector's round,
+// and each round scans all remaining rows. On a full disk it returns, since the checkpoint may need that round's deletes.
+func (s *Store) waitForUnconfirmedBacklog() {
+	const pollInterval, timeout = 100 * time.Millisecond, time.Minute
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	defer cancel()
+	for (ctx.Err() == nil) && s.index.isUnconfirmedBacklogFull() && (s.GetStats().FreeBytes > 0) {
+		time.Sleep(pollInterval)
+	}
 }
 
 func (x *index) isUnconfirmedBacklogFull() bool {

@@ -86,7 +86,11 @@ func (s *scrubber) scrubPage(ctx context.Context, diskID, shardCount uint32, cur
 		return err
 	}
 	for _, id := range ids {
-		size, err := s.store.Verify(id)
+		var size int
+		err := s.disk.getBackgroundLimiter().Run(ctx, func() (err error) {
+			size, err = s.store.Verify(id)
+			return err
+		})
 		if code := protocol.GetCode(err); code == protocol.Code_CORRUPT {
 			s.disk.corruptCount.Add(1)
 			s.disk.logger.Error("found a corrupt fragment", "error", err)
@@ -100,5 +104,8 @@ func (s *scrubber) scrubPage(ctx context.Context, diskID, shardCount uint32, cur
 		}
 	}
 	s.store.UpdateProgress(func(progress *segment.Progress) { progress.ScrubCursor = next })
+	if len(next) == 0 {
+		return s.store.ScrubSummaries(ctx)
+	}
 	return nil
 }
