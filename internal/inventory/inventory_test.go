@@ -67,6 +67,8 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{"storage-2.example.com:7400", "storage-1.example.com:7401", "both have the directory /srv/disk-1/cpstore"},
 		{"metadata-2.example.com:7400", "metadata-1.example.com:7401", "metadata servers are on 2 machines"},
 		{"max_fragments_per_rack = 2", "max_fragments_per_rack = 1", "only 4 storage machines"},
+		{"disks = [", `disk_classes = { "/srv/flash" = "flash" }` + "\ndisks = [", "not one of the node's disks"},
+		{"disks = [", `disk_classes = { "/srv/disk-1/cpstore" = "ssd" }` + "\ndisks = [", "expected flash or hdd"},
 		{`"/var/lib/cpstore/storage-1"`, `"~/cpstore"`, "absolute path"},
 	} {
 		_, err := loadChangedExample(t, func(text string) string { return strings.Replace(text, mistake.old, mistake.replacement, 1) })

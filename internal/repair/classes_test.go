@@ -99,11 +99,14 @@ func (f *fixture) requireClass(key string, expected protocol.DiskClass) {
 
 func TestFragmentsUseTheClassOfTheirSizeAndSpillOver(t *testing.T) {
 	var servers tieredServers
-	runWithCluster(t, servers.configureCluster, func(_ *testing.T, f *fixture) {
+	runWithCluster(t, servers.configureCluster, func(t *testing.T, f *fixture) {
 		f.requireClass("object-39", placement.Flash)
 		// The map shows the full disks only after the put.
 		servers.isFull[placement.HardDisk].Store(true)
+		startedAt := time.Now()
 		f.putObject("large-spilled", largeObjectBytes)
+		// One refused commit of a hard disk takes 2 ms, so the put has tried no second one.
+		require.Less(t, time.Since(startedAt), 4*time.Millisecond)
 		f.requireClass("large-spilled", placement.Flash)
 		servers.isFull[placement.HardDisk].Store(false)
 		time.Sleep(time.Minute)
