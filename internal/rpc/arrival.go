@@ -23,32 +23,63 @@ type keyUsage struct {
 	connectionCount int
 }
 
-// arrival holds the deadline of the body that a connection is reading. A body that is already buffered sets none.
+// arrival is the request whose body a connection is reading.
 type arrival struct {
 	isInProgress bool
+	prefix       prefix
+	// call and handler are nil if the request was refused.
+	call    *Call
+	handler *handler
+	// isGuaranteed means that the request is within its connection's guaranteedBytes.
+	isGuaranteed bool
+
+	// timer closes the connection at the deadline. It stays nil for a body that is already buffered.
+	timer *time.Timer
 	// startTime and renewalTime are those of the first and the latest deadline.
 	startTime, renewalTime time.Time
 }
 
+// chargeRequest charges the arriving call until it is finished. A request within the connection's guarantee counts
+// toward the shared budget only from endArrival.
+func (c *serverConnection) chargeRequest(call *Call) {
+	c.arrival.isGuaranteed = c.requestBytes.Add(call.costBytes) <= guaranteedBytes
+	if !c.arrival.isGuaranteed {
+		call.budget.Add(call.costBytes)
+		c.usage.arrivingBytes.Add(call.costBytes)
+	}
+}
+
 // renewDeadline precedes each wait for the peer.
-func (a *arrival) renewDeadline(socket *socket) {
+func (c *serverConnection) renewDeadline() {
+	a := &c.arrival
 	if !a.isInProgress {
 		return
 	}
 	now := time.Now()
-	if a.startTime.IsZero() {
+	switch {
+	case a.timer == nil:
 		a.startTime = now
-	} else if now.Sub(a.renewalTime) < deadlineSlack {
+		a.timer = time.AfterFunc(maxRequestPause+deadlineSlack, c.close)
+	case now.Sub(a.renewalTime) < deadlineSlack:
 		return
+	default:
+		a.timer.Reset(min(maxRequestPause+deadlineSlack, maxRequestTime-now.Sub(a.startTime)))
 	}
 	a.renewalTime = now
-	timeout := min(maxRequestPause+deadlineSlack, maxRequestTime-now.Sub(a.startTime))
-	_ = socket.SetReadDeadline(now.Add(timeout)) // The read reports a closed connection.
 }
 
-func (a *arrival) finishBody(socket *socket) {
-	if !a.startTime.IsZero() {
-		_ = socket.SetReadDeadline(time.Time{})
+// endArrival follows the body, or the error that ended it.
+func (c *serverConnection) endArrival() {
+	ended := c.arrival
+	c.arrival = arrival{}
+	if ended.timer != nil {
+		ended.timer.Stop()
 	}
-	*a = arrival{}
+	switch {
+	case ended.call == nil:
+	case ended.isGuaranteed:
+		ended.call.budget.Add(ended.call.costBytes)
+	default:
+		c.usage.arrivingBytes.Add(-ended.call.costBytes)
+	}
 }

@@ -41,7 +41,7 @@ type messagePointer[T any] interface {
 	Message
 }
 
-// HandleAsync registers a handler that runs on the connection's read goroutine. It must not block,
+// HandleAsync registers a handler that runs on a goroutine that may read many connections. It must not block,
 // and call must be answered exactly once, from any goroutine, even if the request is one-way.
 // A method may be registered, or replaced, while the server is serving.
 func HandleAsync[T any, Pointer messagePointer[T]](s *Server, method protocol.Method, access Access, handle func(call *Call, request *T)) {

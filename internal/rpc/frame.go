@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"encoding/binary"
-	"io"
 	"sync/atomic"
 
 	"github.com/curlew-genomics/cpstore/internal/buffer"
@@ -183,62 +182,4 @@ func (f *frame) release() {
 		f.file = nil
 	}
 	f.head, f.ownedPayload, f.pieces, f.pieceStorage = nil, nil, nil, [3][]byte{}
-}
-
-// frameReader reads frames from a buffered stream.
-type frameReader struct {
-	stream io.Reader
-	// onProgress, if set, is called whenever part of a frame's body has arrived and more is due.
-	onProgress func()
-	scratch    [prefixBytes]byte
-}
-
-func (r *frameReader) readPrefix() (prefix, error) {
-	if _, err := io.ReadFull(r.stream, r.scratch[:]); err != nil {
-		return prefix{}, err
-	}
-	return parsePrefix(&r.scratch)
-}
-
-// readBody returns a frame's message and payload, each nil if it is empty.
-func (r *frameReader) readBody(p prefix) (message, payload *buffer.Buffer, err error) {
-	if message, err = r.readBuffer(p.messageBytes); err != nil {
-		return nil, nil, err
-	}
-	if payload, err = r.readBuffer(p.payloadBytes); err != nil {
-		message.Release()
-		return nil, nil, err
-	}
-	return message, payload, nil
-}
-
-func (r *frameReader) readBuffer(byteCount int) (*buffer.Buffer, error) {
-	if byteCount == 0 {
-		return nil, nil
-	}
-	result := buffer.Get(byteCount)
-	for remaining := result.Bytes; ; {
-		readCount, err := r.stream.Read(remaining)
-		if remaining = remaining[readCount:]; len(remaining) == 0 {
-			return result, nil
-		}
-		if err != nil {
-			result.Release()
-			return nil, err
-		}
-		if r.onProgress != nil {
-			r.onProgress()
-		}
-	}
-}
-
-func (r *frameReader) discardBody(p prefix) error {
-	for remainingBytes := p.getBodyBytes(); remainingBytes > 0; remainingBytes -= readBufferBytes {
-		chunk, err := r.readBuffer(min(remainingBytes, readBufferBytes))
-		if err != nil {
-			return err
-		}
-		chunk.Release()
-	}
-	return nil
 }

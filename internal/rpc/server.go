@@ -72,6 +72,9 @@ type Server struct {
 	handshakeFailureCounter prometheus.Counter
 	warningSampler          rate.Sometimes
 
+	// poller reads the connections of clients.
+	poller poller
+
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -197,11 +200,7 @@ func (s *Server) startConnection(conn net.Conn, handshakeDone chan<- struct{}) {
 			s.removeConnection(c)
 			return
 		}
-		// A new goroutine does not inherit the large stack of the TLS handshake.
-		s.goroutines.Go(func() {
-			c.serve()
-			s.removeConnection(c)
-		})
+		c.startServing()
 	})
 }
 

@@ -111,7 +111,7 @@ func (c *serverConnection) runHandshake() error {
 	c.reader = frameReader{stream: stream, onProgress: c.sendKeepAlive}
 	c.socket.beforeReceive = func() {
 		c.uncork()
-		c.arrival.renewDeadline(c.socket)
+		c.renewDeadline()
 	}
 	err = c.socket.SetDeadline(time.Time{})
 	c.sender.start(c.socket, stream)
@@ -149,11 +149,33 @@ func (c *serverConnection) getSecrets(ctx context.Context, keyID string) ([]stri
 	return c.server.options.GetSecrets(ctx, keyID)
 }
 
-func (c *serverConnection) serve() {
-	var err error
-	for err == nil {
-		err = c.serveFrame()
+// startServing gives a node's connection a goroutine of its own, so that Raft never waits behind clients.
+func (c *serverConnection) startServing() {
+	var p *poller
+	if !c.isNode() {
+		p = &c.server.poller
 	}
+	c.server.goroutines.Add(1)
+	c.socket.startReading(c.ctx, p, c.serveFrames, func(err error) {
+		c.reportViolation(err)
+		c.server.removeConnection(c)
+		c.server.goroutines.Done()
+	})
+}
+
+func (c *serverConnection) serveFrames() (err error) {
+	for err == nil {
+		if c.arrival.isInProgress {
+			err = c.finishRequest()
+		} else {
+			err = c.beginFrame()
+		}
+	}
+	return err
+}
+
+// reportViolation tells the peer why its connection closes, if err is a violation of the protocol.
+func (c *serverConnection) reportViolation(err error) {
 	if violation, isViolation := errors.AsType[*protocol.Error](err); isViolation {
 		c.server.logWarning("closing connection", "remote_address", c.socket.RemoteAddr(), "key_id", c.keyID, "error", err)
 		c.send(newControlFrame(kindClose, violation), flushAsync)
@@ -168,27 +190,34 @@ func (c *serverConnection) discardInput() {
 	_, _ = io.CopyN(io.Discard, c.socket, MaxMessageBytes+MaxPayloadBytes)
 }
 
-func (c *serverConnection) serveFrame() error {
+// beginFrame reads a prefix, and answers a ping or begins the arrival of a request.
+func (c *serverConnection) beginFrame() error {
 	if err := c.waitForReplyRoom(); err != nil {
 		return err
 	}
 	p, err := c.readPrefix()
+	if err == nil {
+		err = c.socket.polledReader.beginFrame()
+	}
 	switch {
 	case err != nil:
 		return err
 	case p.kind == kindPing:
 		c.send(newControlFrame(kindPong, nil), flushInline)
-		return nil
+		return c.reader.discardBody(p)
 	case p.kind != kindRequest && p.kind != kindOneWay:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "frame of kind %d is not valid from a client", p.kind)
+	case (p.getBodyBytes() >= largeRequestBytes) && (c.socket.polledReader != nil):
+		return errMustBlock
 	}
-	c.keepAliveTime = time.Time{}
-	c.arrival.isInProgress = true
-	defer c.arrival.finishBody(c.socket)
-	return c.serveRequest(p)
+	c.beginRequest(p)
+	return nil
 }
 
-func (c *serverConnection) serveRequest(p prefix) error {
+// beginRequest admits or refuses a request before its body arrives.
+func (c *serverConnection) beginRequest(p prefix) {
+	c.keepAliveTime = time.Time{}
+	c.arrival = arrival{isInProgress: true, prefix: p}
 	call := &Call{connection: c, id: p.callID, isOneWay: p.kind == kindOneWay}
 	if !call.isOneWay {
 		call.deadline = decodeDeadline(p.callID)
@@ -202,9 +231,30 @@ func (c *serverConnection) serveRequest(p prefix) error {
 	}
 	if err != nil {
 		call.Fail(err)
-		return c.reader.discardBody(p)
+		return
 	}
-	message, payload, err := c.receiveBody(call, p)
+	c.arrival.call = call
+	c.arrival.handler = handler
+	c.chargeRequest(call)
+}
+
+// finishRequest reads the body of the arriving request and dispatches it, or discards that of a refused one.
+func (c *serverConnection) finishRequest() (err error) {
+	call := c.arrival.call
+	handler := c.arrival.handler
+	var message, payload *buffer.Buffer
+	if call == nil {
+		err = c.reader.discardBody(c.arrival.prefix)
+	} else {
+		message, payload, err = c.reader.readBody(c.arrival.prefix)
+	}
+	if errors.Is(err, errWouldBlock) {
+		return err
+	}
+	c.endArrival()
+	if call == nil {
+		return err
+	}
 	if err != nil {
 		call.finish()
 		return err
@@ -257,7 +307,7 @@ func (c *serverConnection) hasRequestRoom(budget *atomic.Int64, costBytes int64)
 	return c.server.hasRoom(c.requestBytes.Load(), totalBytes, costBytes)
 }
 
-// admitRequest sets the call's budget and cost, which receiveBody then charges.
+// admitRequest sets the call's budget and cost, for chargeRequest.
 func (c *serverConnection) admitRequest(call *Call, p prefix, access Access) error {
 	budget := &c.server.requestBytes
 	if access == AccessNode {
@@ -278,24 +328,13 @@ func (c *serverConnection) admitRequest(call *Call, p prefix, access Access) err
 	return nil
 }
 
-// receiveBody reads the body of an admitted request, which is charged from then on, also after an error. A request
-// within the connection's guarantee counts toward the shared budget only once it has arrived.
-func (c *serverConnection) receiveBody(call *Call, p prefix) (message, payload *buffer.Buffer, err error) {
-	usedBytes := c.requestBytes.Add(call.costBytes)
-	if usedBytes <= guaranteedBytes {
-		defer call.budget.Add(call.costBytes)
-		return c.reader.readBody(p)
-	}
-	call.budget.Add(call.costBytes)
-	c.usage.arrivingBytes.Add(call.costBytes)
-	defer c.usage.arrivingBytes.Add(-call.costBytes)
-	return c.reader.readBody(p)
-}
-
 // waitForReplyRoom stops reading requests while the peer is behind in reading replies.
 // Such a peer has data to read, so it does not miss the answers to its pings.
 func (c *serverConnection) waitForReplyRoom() error {
 	for c.hasReplyBacklog() {
+		if c.socket.polledReader != nil {
+			return errMustBlock
+		}
 		c.uncork()
 		c.isPaused.Store(true)
 		if c.hasReplyBacklog() {

@@ -37,6 +37,8 @@ type socket struct {
 	beforeReceive func()
 	// receiveCount grows whenever data arrives.
 	receiveCount *atomic.Uint64
+	// polledReader, if set, makes reads fail with errWouldBlock instead of waiting.
+	polledReader *polledReader
 
 	// Owned by the reading goroutine.
 	readBuffer   *buffer.Buffer
@@ -99,7 +101,9 @@ func (s *socket) receive(target []byte) (readCount int, err error) {
 	if s.beforeReceive != nil {
 		s.beforeReceive()
 	}
+	err = s.polledReader.beginReceive()
 	switch {
+	case err != nil:
 	case s.rawConn != nil:
 		s.readTarget = target
 		err = s.rawConn.Read(s.readCallback)
@@ -140,6 +144,11 @@ func (s *socket) readDescriptor(fd uintptr) bool {
 		target = s.readBuffer.Bytes
 	}
 	s.readCount, s.readErrno = transfer(syscall.SYS_READ, fd, unsafe.Pointer(&target[0]), len(target), len(target))
+	if s.polledReader != nil {
+		// A short read has exhausted a stream socket: see epoll(7).
+		s.polledReader.isDrained = s.readCount < len(target)
+		return true
+	}
 	if s.readErrno == syscall.EAGAIN {
 		s.releaseReadBuffer()
 		return false

@@ -1,0 +1,29 @@
+#!/usr/bin/env bash
+# Runs tools/netfloor in the shape of `bench-local.sh --processes 8`: 3 metadata servers, 8 storage servers, 2+2 coding.
+#
+# Usage: bench-floor.sh [FLAG...]
+# The flags go to `netfloor generate`. The processes use 12 ports from BASE_PORT (default 7400).
+set -euo pipefail
+
+netfloor=${NETFLOOR:-bin/netfloor}
+process_count=${PROCESS_COUNT:-8}
+addresses=()
+for index in {0..11}; do
+	addresses+=("127.0.0.1:$((${BASE_PORT:-7400} + index))")
+done
+
+pids=()
+trap 'kill "${pids[@]}" 2>/dev/null || true; wait' EXIT
+for index in {0..10}; do
+	"$netfloor" serve --listen "${addresses[index]}" --peer "${addresses[(index + 1) % 3]}" &
+	pids+=($!)
+done
+
+IFS=,
+flags=(--metadata "${addresses[*]:0:3}" --storage "${addresses[*]:3:8}" --parity-fragments 2)
+flags+=(--generator-count "$process_count" --collector "${addresses[11]}" --start-unix-ms $(($(date +%s%3N) + 1000)))
+for ((index = 1; index < process_count; index++)); do
+	"$netfloor" generate "${flags[@]}" --generator-index "$index" "$@" &
+	pids+=($!)
+done
+"$netfloor" generate "${flags[@]}" "$@"
