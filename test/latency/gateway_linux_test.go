@@ -24,7 +24,7 @@ func BenchmarkSaturatedGateway(b *testing.B) {
 func BenchmarkNoisyGatewayClient(b *testing.B) {
 	for _, load := range []struct{ name, flags string }{
 		{"none", ""},
-		{"large-puts", "--keys=8 --size=8MiB --mix=put=1 --concurrency=128"},
+		{"large-puts", "--keys=8 --size=2MiB --mix=put=1 --concurrency=256"},
 		{"large-gets", "--keys=8 --size=8MiB --mix=get=1 --concurrency=256"},
 		{"small-requests", "--keys=500 --concurrency=2048"},
 	} {
