@@ -31,6 +31,7 @@ type options struct {
 	roundCount, sweepRoundCount                                int
 	duration, warmup, sweepDuration, setupTimeout              time.Duration
 	keyCount, largeKeyCount, sweepKeyCount, processCount       int
+	sweepWorkload                                              string
 	sweepFractions                                             []float64
 	basePort, gatewayCount, seaweedGatewayCount                int
 	minioEnvironment, seaweedEnvironment                       []string
@@ -97,6 +98,7 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&o.processCount, "processes", 16, "generator processes of the peak-processes row")
 	flags.IntVar(&o.sweepRoundCount, "sweep-rounds", 1, "rounds that include the sweep row")
 	flags.DurationVar(&o.sweepDuration, "sweep-duration", bench.SteadyStateDuration, "length of each sweep point")
+	flags.StringVar(&o.sweepWorkload, "sweep-workload", "peak-static", "workload of the sweep")
 	flags.IntVar(&o.sweepKeyCount, "sweep-keys", 2000, "keys of each point of the sweep")
 	flags.Float64SliceVar(&o.sweepFractions, "sweep-fractions", []float64{0.2, 0.5, 0.75, 0.9, 1}, "offered rates, as fractions of the store's closed-loop rate")
 	flags.BoolVar(&o.usesNamespace, "namespace", true, "run in a new network namespace, with Cubic for every store")

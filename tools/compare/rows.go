@@ -83,7 +83,7 @@ var rows = []row{
 	{"small-files", nil, []measure{measureDuration("put", "upload"), measureDuration("get", "download")}},
 	{"large-files", nil, []measure{measureDuration("put", "upload"), measureDuration("get", "download")}},
 	{sweepRowName, func(o *options) string {
-		return fmt.Sprintf("--workload peak --keys %d %s --duration %s", o.sweepKeyCount, newKeysMix, o.sweepDuration)
+		return fmt.Sprintf("--workload %s --keys %d --duration %s", o.sweepWorkload, o.sweepKeyCount, o.sweepDuration)
 	}, nil},
 }
 
