@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/async"
@@ -55,7 +54,7 @@ func (p *partPipeline) run(parent context.Context, firstStripe stripeData) (*pro
 	defer stopRenewals()
 	group.Go(func() error { return p.renewUntilDone(renewalContext) })
 
-	hasher := xxh3.New()
+	hasher := p.source.startHashing(firstStripe.GetBytes())
 	for data := firstStripe; ; data = (stripeData{}) {
 		if data.Buffer == nil {
 			data = p.allocateStripe()
@@ -65,7 +64,6 @@ func (p *partPipeline) run(parent context.Context, firstStripe stripeData) (*pro
 				break
 			}
 		}
-		_, _ = hasher.Write(data.Bytes) // It never fails.
 		p.startStripe(ctx, group, data)
 		if p.source.isAtEnd {
 			break

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/curlew-genomics/cpstore/internal/buffer"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -132,6 +134,27 @@ func (r *sourceReader) fillStripe(ctx context.Context, data stripeData, filledCo
 		r.releaseStripe(data)
 	}
 	return err
+}
+
+// startHashing returns a hasher of the whole source. consumed holds the stripes that have been read so far.
+func (r *sourceReader) startHashing(consumed []byte) *xxh3.Hasher {
+	hasher := xxh3.New()
+	_, _ = hasher.Write(consumed) // It never fails.
+	if r.hasLookahead {
+		_, _ = hasher.Write(r.lookahead[:])
+	}
+	r.source = hashingReader{source: r.source, hasher: hasher}
+	return hasher
+}
+
+// hashingReader hashes small reads of source, while their bytes are in the CPU's cache.
+type hashingReader struct {
+	source io.Reader
+	hasher *xxh3.Hasher
+}
+
+func (r hashingReader) Read(destination []byte) (int, error) {
+	return io.TeeReader(r.source, r.hasher).Read(destination[:min(len(destination), hashBufferBytes)])
 }
 
 // readFull differs from io.ReadFull in that it keeps an error that arrives with

@@ -37,6 +37,11 @@ func AppendTable(table []byte, seed uint64, data []byte) []byte {
 	return table
 }
 
+// SetEntry stores the checksum of one block in its fragment's table.
+func SetEntry(table []byte, seed uint64, blockIndex int, block []byte) {
+	binary.LittleEndian.PutUint64(table[blockIndex*EntrySize:], hashBlock(seed, blockIndex, block))
+}
+
 // HashTable returns the fragment checksum that the stripe descriptor holds. It is never 0.
 func HashTable(table []byte) uint64 { return max(xxh3.Hash(table), 1) }
 

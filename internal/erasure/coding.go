@@ -9,6 +9,7 @@ import (
 	"github.com/klauspost/reedsolomon"
 
 	"github.com/curlew-genomics/cpstore/internal/buffer"
+	"github.com/curlew-genomics/cpstore/internal/checksum"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -32,8 +33,12 @@ func getCoder(dataCount, parityCount int) reedsolomon.Encoder {
 
 // Encode returns the data fragments and then the parity fragments of data, which
 // must not be empty. They refer to data and to scratch, which the caller releases.
-func Encode(data []byte, dataCount, parityCount int) (fragments [][]byte, scratch *buffer.Buffer) {
-	fragmentSize := (len(data) + dataCount - 1) / dataCount
+//
+// visitBlock receives each checksum block of each fragment while it is in the CPU's cache.
+func Encode(
+	data []byte, dataCount, parityCount int, visitBlock func(fragmentIndex, blockIndex int, block []byte),
+) (fragments [][]byte, scratch *buffer.Buffer) {
+	fragmentSize := protocol.ComputeFragmentSize(len(data), dataCount)
 	fullCount := len(data) / fragmentSize
 	fragments = make([][]byte, dataCount+parityCount)
 	scratch = buffer.Get((len(fragments) - fullCount) * fragmentSize)
@@ -48,8 +53,21 @@ func Encode(data []byte, dataCount, parityCount int) (fragments [][]byte, scratc
 			fragments[index] = scratch.Bytes[(index-fullCount)*fragmentSize:][:fragmentSize]
 		}
 	}
-	if err := getCoder(dataCount, parityCount).Encode(fragments); err != nil {
-		panic(fmt.Sprintf("erasure: encode %d bytes as %d+%d: %v", len(data), dataCount, parityCount, err))
+	blocks := fragments
+	if fragmentSize > checksum.BlockSize {
+		blocks = make([][]byte, len(fragments))
+	}
+	for start := 0; start < fragmentSize; start += checksum.BlockSize {
+		for index, fragment := range fragments {
+			blocks[index] = fragment[start:min(start+checksum.BlockSize, fragmentSize)]
+		}
+		err := getCoder(dataCount, parityCount).Encode(blocks)
+		if err != nil {
+			panic(fmt.Sprintf("erasure: encode %d bytes as %d+%d: %v", len(data), dataCount, parityCount, err))
+		}
+		for index, block := range blocks {
+			visitBlock(index, start/checksum.BlockSize, block)
+		}
 	}
 	return fragments, scratch
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+func ignoreBlock(int, int, []byte) {}
+
 func drawData(t *rapid.T) []byte {
 	size := rapid.OneOf(rapid.IntRange(1, 100), rapid.IntRange(1, 1<<20), rapid.SampledFrom([]int{1 << 16, 1<<17 + 1, 1<<19 - 1})).Draw(t, "size")
 	data := make([]byte, size)
@@ -25,7 +27,7 @@ func TestAnyKFragmentsReconstructTheOthers(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		data := drawData(t)
 		dataCount, parityCount := rapid.IntRange(1, 20).Draw(t, "k"), rapid.IntRange(1, 5).Draw(t, "m")
-		fragments, scratch := Encode(data, dataCount, parityCount)
+		fragments, scratch := Encode(data, dataCount, parityCount, ignoreBlock)
 		defer scratch.Release()
 		joined := slices.Concat(fragments[:dataCount]...)
 		require.True(t, bytes.Equal(data, joined[:len(data)]), "the code is not systematic")
@@ -49,7 +51,7 @@ func TestAnyKFragmentsReconstructTheOthers(t *testing.T) {
 
 // Stored parity must stay decodable after an upgrade of the coding library.
 func TestParityMatrixIsStable(t *testing.T) {
-	fragments, _ := Encode([]byte{1, 0, 0, 0, 0, 1, 0, 0, 0, 0, 1, 0, 0, 0, 0, 1}, 4, 2)
+	fragments, _ := Encode([]byte{1, 0, 0, 0, 0, 1, 0, 0, 0, 0, 1, 0, 0, 0, 0, 1}, 4, 2, ignoreBlock)
 	require.Equal(t, [][]byte{{27, 28, 18, 20}, {28, 27, 20, 18}}, fragments[4:])
 }
 
@@ -61,7 +63,7 @@ func TestExtentsCoverARangeWithOnlyItsBlocks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		data := drawData(t)
 		stripe := &protocol.Stripe{Size: uint32(len(data)), DataFragmentCount: rapid.Uint32Range(1, 10).Draw(t, "k")}
-		fragments, scratch := Encode(data, int(stripe.DataFragmentCount), 1)
+		fragments, scratch := Encode(data, int(stripe.DataFragmentCount), 1, ignoreBlock)
 		defer scratch.Release()
 		start := rapid.IntRange(0, len(data)-1).Draw(t, "start")
 		end := len(data) - rapid.IntRange(0, len(data)-start-1).Draw(t, "tail")

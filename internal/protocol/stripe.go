@@ -7,7 +7,12 @@ import (
 
 // FragmentSize returns the length of each fragment. The last data fragments are zero-padded to it.
 func (s *Stripe) FragmentSize() int {
-	return (int(s.Size) + int(s.DataFragmentCount) - 1) / int(s.DataFragmentCount)
+	return ComputeFragmentSize(int(s.Size), int(s.DataFragmentCount))
+}
+
+// ComputeFragmentSize is FragmentSize for a stripe that has no descriptor yet.
+func ComputeFragmentSize(stripeSize, dataCount int) int {
+	return (stripeSize + dataCount - 1) / dataCount
 }
 
 // ComputeCostBytes returns the size of the fragment of a valid stripe, but at least the page that it occupies.

@@ -29,7 +29,7 @@ func (f *fixture) putMirroredObject(key string, data []byte, diskIDs ...uint32) 
 	bucketID := view.BucketByName(bucket).Id
 	attemptID := protocol.NewAttemptID(bucketID, protocol.HashKey(bucketID, key), time.Now())
 	stripe := &protocol.Stripe{AttemptId: attemptID[:], Size: uint32(len(data)), DataFragmentCount: 1, DiskIds: diskIDs}
-	fragments, scratch := erasure.Encode(data, 1, 1)
+	fragments, scratch := erasure.Encode(data, 1, 1, func(int, int, []byte) {})
 	defer scratch.Release()
 	for index, diskID := range diskIDs {
 		id := stripe.FragmentID(index)

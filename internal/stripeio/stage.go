@@ -51,7 +51,7 @@ type staging struct {
 func (t *Transfer) Stage(ctx context.Context, attemptID protocol.AttemptID, data []byte) (*protocol.Stripe, error) {
 	settings := t.router.View().Settings()
 	dataCount, parityCount := erasure.ChooseDataFragmentCount(len(data), settings), int(settings.ParityFragmentCount)
-	fragments, scratch := erasure.Encode(data, dataCount, parityCount)
+	fragments, tables, scratch := encodeStripe(attemptID, data, dataCount, parityCount)
 	defer scratch.Release()
 
 	s := &staging{transfer: t, fragments: fragments, parityCount: parityCount, missingCount: len(fragments)}
@@ -63,9 +63,8 @@ func (t *Transfer) Stage(ctx context.Context, attemptID protocol.AttemptID, data
 		DiskIds:           make([]uint32, len(fragments)),
 		Checksums:         make([]uint64, len(fragments)),
 	}
-	s.tables = make([]byte, 0, len(fragments)*s.getTableSize())
-	for index, fragment := range fragments {
-		s.tables = checksum.AppendTable(s.tables, checksum.ComputeSeed(attemptID, index), fragment)
+	s.tables = tables
+	for index := range fragments {
 		s.stripe.Checksums[index] = checksum.HashTable(s.getTable(index))
 	}
 	s.initialize(t.router.Pool(), &t.writes, len(fragments), len(fragments[0]))
