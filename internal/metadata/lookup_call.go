@@ -115,7 +115,7 @@ func (c *lookupCall) allowsProvisionalRead() bool {
 	return isSelected
 }
 
-func (c *lookupCall) confirmLeadership() { c.server.host.ConfirmRead(c.shard.id, c.readRows) }
+func (c *lookupCall) confirmLeadership() { c.server.host.ConfirmRowRead(c.shard.id, c.readRows) }
 
 // readRows continues in finishReads, unless the Raft host reports err.
 func (c *lookupCall) readRows(err error) {
@@ -135,7 +135,7 @@ func (c *lookupCall) finishReads() {
 		return
 	}
 	c.sendProvisionalStripes()
-	c.server.host.ConfirmRead(c.shard.id, c.finishProvisionalRead)
+	c.server.host.ConfirmRowRead(c.shard.id, c.finishProvisionalRead)
 }
 
 func (c *lookupCall) finishProvisionalRead(err error) {

@@ -19,7 +19,9 @@ const (
 	// applierTargetEntries is the backlog at which the next applier is woken.
 	// Below it, one shared Pebble batch costs less than a second goroutine.
 	applierTargetEntries = 64
-	maxBatchEntries      = 1024
+	// applierTargetDelay does the same for a few expensive entries, such as the tick of a hot shard.
+	applierTargetDelay = 2 * time.Millisecond
+	maxBatchEntries    = 1024
 )
 
 // applyTask is a run of one group's committed entries. It is applied atomically.
@@ -51,6 +53,8 @@ type applier struct {
 	// Owned by the event loop.
 	unsubmitted       []*applyTask
 	pendingEntryCount int
+	// progressTime is when the applier last finished a task, or received one while idle.
+	progressTime time.Time
 
 	encodedState []byte
 }
@@ -87,6 +91,9 @@ func (l *eventLoop) dispatchEntries(g *group, entries []*raftpb.Entry, response 
 	if len(g.applyTasks) == 0 {
 		g.applier = l.chooseApplier()
 	}
+	if g.applier.pendingEntryCount == 0 {
+		g.applier.progressTime = l.wakeTime
+	}
 	g.applying.Add(1)
 	g.applyTasks = append(g.applyTasks, task)
 	g.applier.unsubmitted = append(g.applier.unsubmitted, task)
@@ -96,19 +103,28 @@ func (l *eventLoop) dispatchEntries(g *group, entries []*raftpb.Entry, response 
 func (l *eventLoop) chooseApplier() *applier {
 	best := l.appliers[0]
 	for _, worker := range l.appliers {
-		if worker.pendingEntryCount < applierTargetEntries {
+		if l.estimateBacklog(worker) < applierTargetEntries {
 			return worker
 		}
-		if worker.pendingEntryCount < best.pendingEntryCount {
+		if l.estimateBacklog(worker) < l.estimateBacklog(best) {
 			best = worker
 		}
 	}
 	return best
 }
 
+// estimateBacklog returns the applier's pending entries, plus applierTargetEntries if it is slow to finish them.
+func (l *eventLoop) estimateBacklog(worker *applier) int {
+	if (worker.pendingEntryCount > 0) && (l.wakeTime.Sub(worker.progressTime) > applierTargetDelay) {
+		return worker.pendingEntryCount + applierTargetEntries
+	}
+	return worker.pendingEntryCount
+}
+
 func (l *eventLoop) finishApply(task *applyTask) {
 	g := task.group
 	g.applier.pendingEntryCount -= len(task.entries)
+	g.applier.progressTime = l.wakeTime
 	g.applyTasks = slices.Delete(g.applyTasks, 0, 1)
 	if g.node != task.node {
 		return

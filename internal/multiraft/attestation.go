@@ -18,25 +18,25 @@ func (h *Host) AttestTerm(groupID uint32) Attestation {
 	return Attestation{ReplicaID: g.ReplicaID, Term: g.view.Load().term}
 }
 
-// TryAttestedRead is ConfirmRead without a round, for a read that began before attestation was made. It returns false,
-// and never calls done, unless this host leads in the attested term and forms a quorum with the attesting replica.
+// TryAttestedRead is ConfirmRowRead without a round, for a read that began before attestation was made. It returns
+// false, and never calls done, unless this host leads in the attested term and forms a quorum with that replica.
 func (h *Host) TryAttestedRead(groupID uint32, attestation Attestation, done func(err error)) bool {
-	return h.tryAwaitApply(groupID, done, func(batch readBatch) bool {
+	return h.tryRowRead(groupID, done, func(batch readBatch) bool {
 		batch.confirmedBy = []uint64{attestation.ReplicaID}
 		return attestation.Term == batch.view.term && batch.isConfirmed()
 	})
 }
 
-// TryProvisionalRead calls done like ConfirmRead, but confirms nothing. What the caller then reads is valid only if
-// a ConfirmRead that it starts afterwards succeeds within the same leadership. TryProvisionalRead returns false, and
-// never calls done, if this host does not lead or, as the only voter, needs no round.
+// TryProvisionalRead calls done like ConfirmRowRead, but confirms nothing. What the caller then reads is valid only if
+// a ConfirmRowRead that it starts afterwards succeeds within the same leadership. TryProvisionalRead returns false,
+// and never calls done, if this host does not lead or, as the only voter, needs no round.
 func (h *Host) TryProvisionalRead(groupID uint32, done func(err error)) bool {
-	return h.tryAwaitApply(groupID, done, func(batch readBatch) bool { return !batch.isConfirmed() })
+	return h.tryRowRead(groupID, done, func(batch readBatch) bool { return !batch.isConfirmed() })
 }
 
-// tryAwaitApply calls done once the entries dispatched so far are applied, provided that this host is the
+// tryRowRead continues a row read as after its round, provided that this host is the
 // established leader and isAllowed accepts its present state.
-func (h *Host) tryAwaitApply(groupID uint32, done func(err error), isAllowed func(readBatch) bool) bool {
+func (h *Host) tryRowRead(groupID uint32, done func(err error), isAllowed func(readBatch) bool) bool {
 	g := h.getGroup(groupID)
 	if g == nil {
 		return false
@@ -51,6 +51,9 @@ func (h *Host) tryAwaitApply(groupID uint32, done func(err error), isAllowed fun
 	if isAdmitted {
 		r.pendingCount++
 		batch.callbacks = []func(error){done}
+		if g.allowsFollowerLag {
+			batch.rowReadCount = 1
+		}
 		r.awaitApplyLocked(&batch)
 	}
 	r.unlockAndDeliver(true)

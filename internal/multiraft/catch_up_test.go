@@ -12,8 +12,7 @@ import (
 func (c *testCluster) startCatchUp(backlogDuration time.Duration) {
 	const entryCount = 100
 	c.moveLeaders(1)
-	machine := c.getHost(2).getGroup(0).stateMachine.(*sequenceMachine)
-	machine.applyNanoseconds.Store(int64(backlogDuration / entryCount))
+	c.setApplyDuration(2, 0, backlogDuration/entryCount)
 	c.commitEntries(entryCount, 0)
 	time.Sleep(time.Second)
 }

@@ -321,11 +321,18 @@ func (c *testCluster) propose(host *Host, groupID uint32, size int) error {
 
 // read makes one attempt at host, and fails the test if the read is stale.
 func (c *testCluster) read(host *Host, groupID uint32) error {
+	if rand.IntN(2) == 0 {
+		return c.readAfter(host.ConfirmRowRead, host, groupID)
+	}
+	return c.readAfter(host.ConfirmRead, host, groupID)
+}
+
+func (c *testCluster) readAfter(confirm func(uint32, func(error)), host *Host, groupID uint32) error {
 	c.mutex.Lock()
 	expectedCount := c.lastPosition[groupID]
 	c.mutex.Unlock()
 	completed := make(chan error, 1)
-	host.ConfirmRead(groupID, func(err error) {
+	confirm(groupID, func(err error) {
 		if err == nil {
 			if count, err := readCount(host.DB(), KeyPrefix(groupID)); err != nil || count < expectedCount {
 				c.t.Errorf("read of group %d returned count %d and error %v, expected at least %d", groupID, count, err, expectedCount)

@@ -22,8 +22,9 @@ var (
 
 // groupReads is a group's part of the readTracker.
 type groupReads struct {
-	// queued have not joined a round yet.
-	queued []func(error)
+	// queued and queuedRowReads have not joined a round yet.
+	queued         []func(error)
+	queuedRowReads []func(error)
 	// confirmed wait for the applier.
 	confirmed []*readBatch
 }
@@ -32,6 +33,8 @@ type groupReads struct {
 type readBatch struct {
 	group     *group
 	callbacks []func(error) // nil once the batch has left its round
+	// The first rowReadCount callbacks do not wait for index.
+	rowReadCount int
 	// view and index were read after every one of the reads had arrived.
 	view        *groupView
 	index       uint64
@@ -80,7 +83,14 @@ func (r *readTracker) initialize(h *Host) {
 // that any replica had applied before the call, and so every acknowledged proposal.
 // Only the leader confirms reads. It never blocks. done is called once, possibly
 // before ConfirmRead returns; it may read the database but must not block.
-func (h *Host) ConfirmRead(groupID uint32, done func(err error)) {
+func (h *Host) ConfirmRead(groupID uint32, done func(err error)) { h.queueRead(groupID, false, done) }
+
+// ConfirmRowRead is ConfirmRead without the wait for the applier. The database then reflects every entry that a leader
+// had applied before the call, but the state machine may not have published the last ones. So it suffices for a read
+// of rows, in a group that only its leader reads. In any other group it equals ConfirmRead.
+func (h *Host) ConfirmRowRead(groupID uint32, done func(err error)) { h.queueRead(groupID, true, done) }
+
+func (h *Host) queueRead(groupID uint32, isRowRead bool, done func(err error)) {
 	g := h.getElectedGroup(groupID)
 	if g == nil {
 		h.redirectRequest(groupID, done)
@@ -96,10 +106,14 @@ func (h *Host) ConfirmRead(groupID uint32, done func(err error)) {
 		err = errTooManyReads
 	default:
 		r.pendingCount++
-		if len(g.reads.queued) == 0 {
+		if len(g.reads.queued)+len(g.reads.queuedRowReads) == 0 {
 			r.queuedGroups = append(r.queuedGroups, g)
 		}
-		g.reads.queued = append(g.reads.queued, done)
+		if isRowRead && g.allowsFollowerLag {
+			g.reads.queuedRowReads = append(g.reads.queuedRowReads, done)
+		} else {
+			g.reads.queued = append(g.reads.queued, done)
+		}
 		r.startRound()
 	}
 	r.unlockAndDeliver(true)
@@ -141,10 +155,12 @@ func (r *readTracker) redirectLocked(batch *readBatch) {
 // awaitApplyLocked takes over a batch whose leadership is confirmed.
 func (r *readTracker) awaitApplyLocked(batch *readBatch) {
 	g := batch.group
-	if g.appliedIndex.Load() >= batch.index {
+	if (g.appliedIndex.Load() >= batch.index) || (batch.rowReadCount == len(batch.callbacks)) {
 		r.completeLocked(batch, nil)
 		return
 	}
+	r.completeLocked(&readBatch{callbacks: batch.callbacks[:batch.rowReadCount]}, nil)
+	batch.callbacks = batch.callbacks[batch.rowReadCount:]
 	g.reads.confirmed = append(g.reads.confirmed, &readBatch{group: g, callbacks: batch.callbacks, index: batch.index, tick: batch.tick})
 	r.applyingGroups[g], batch.callbacks = true, nil
 }
