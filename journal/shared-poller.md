@@ -3,7 +3,7 @@
 ## Problem
 
 `peak` from 256 untuned clients in 8 processes cost about 710 µs per operation on 32 cores, against a target of 350. The clients used 400 µs of that, with
-5.3 context switches per operation. In a profile, 95% of the time that clients spent waking threads was under the runtime's `injectglist`: the network poller
+5.3 context switches per operation. In a profile on six cores with `GOMAXPROCS=32`, 94% of the time that clients spent waking threads was under the runtime's `injectglist`: the network poller
 wakes one idle thread for **each** goroutine whose socket is readable. A channel send, in contrast, wakes none while another thread is looking for work.
 
 Wrong guess: that the handoff from a read goroutine to its caller, timers and garbage collection were the cost.
@@ -20,7 +20,7 @@ returns and continues at its next event, also in the middle of a frame or a TLS 
 | Raft waits behind clients | Nodes' connections keep their goroutines, and the poller parks after each batch. |
 | A handler delays the replies that its process awaits | A server's poller is separate from that of the pools. |
 | A reader must wait for memory or for its peer | The connection gets a goroutine for good. So do bulk connections, and those with over 512 frames a second. |
-| A handler blocks, against its contract | It now stalls all of the server's clients instead of one. Nothing guards against that. |
+| A handler blocks, against its contract | The first version then stalled all of a server's clients. Now a second goroutine starts the unhandled readers every 100 ms. |
 
 The simulated network has no descriptors, so only `poller_linux_test.go` and the tests with real processes exercise the poller.
 
@@ -43,11 +43,11 @@ Each of these was added to the poller alone, in the same rounds. All lie 2% to 6
 | `GOGC=800` everywhere, which bounds the gain of fewer collections | 41,868; 45,919; 46,502 | 558; 528; 525 |
 | No [Raft pacing](raft-packets.md) | 42,254; 45,307; 48,273 | 554; 537; 508 |
 
-So pacing costs at most 4% to 7% of the throughput on loopback, and −1% to 4% when compared with the median of the other variants.
+So pacing costs at most 5% to 7% of the throughput on loopback, and −1% to 4% when compared with the median of the other variants.
 
 | Also tried | Result |
 |---|---|
-| The poller in clients only | 674; 608 µs against 849; 698. With the servers too, 573; 544. A first round on a contended host had 905, 1,051 and 784. |
+| A prototype in clients only | 636; 597 µs against 849; 698. With the servers too, 573; 544. A first round on a contended host had 899, 1,051 and 784. |
 | Sleeping 200 µs before waiting, to collect events | 616; 606 µs against 573; 544, and 759 against 784 in that first round. |
 | Blocking in `epoll_wait` directly | On six shared cores, twice the context switches in the clients. |
 | Polling dense connections too | One shared client with TLS and 128 callers lost throughput in four of six simultaneous pairs, 9% in the median. With the limit of 512 frames a second it won four of six. |

@@ -41,6 +41,8 @@ type polledReader struct {
 	// eventCount counts the events that have not been handled completely. The goroutine that raises it from 0 owns
 	// the reader until it resets it. It stays positive after finish.
 	eventCount atomic.Int64
+	// isQueued means that a poller has raised eventCount from 0. The goroutine that clears it is the owner.
+	isQueued atomic.Bool
 	// hasEnded means that the stream's end or an error may follow the data, without a further event.
 	hasEnded atomic.Bool
 
@@ -103,21 +105,24 @@ func (r *polledReader) addEvent(hasEnded bool) (isOwner bool) {
 	return r.eventCount.Add(1) == 1
 }
 
-// runReaders calls handleEvents of each reader, and returns after about timeSlice at most. It does not retain owned.
-func runReaders(owned []*polledReader) {
+// runReaders runs those of queued that still have isQueued, for about timeSlice at most. It does not retain the slice.
+func runReaders(queued []*polledReader) {
 	sliceEndTime := time.Now().Add(timeSlice)
-	for index, reader := range owned {
+	for index, reader := range queued {
 		if (index > 0) && (time.Until(sliceEndTime) <= 0) {
-			splitReaders(owned[index:])
+			splitReaders(queued[index:])
 			return
 		}
-		reader.handleEvents(sliceEndTime)
+		isOwner := reader.isQueued.Swap(false)
+		if isOwner {
+			reader.handleEvents(sliceEndTime)
+		}
 	}
 }
 
-// splitReaders passes each half of a non-empty owned to a new goroutine.
-func splitReaders(owned []*polledReader) {
-	for half := range slices.Chunk(slices.Clone(owned), (len(owned)+1)/2) {
+// splitReaders passes each half of a non-empty queued to a new goroutine.
+func splitReaders(queued []*polledReader) {
+	for half := range slices.Chunk(slices.Clone(queued), (len(queued)+1)/2) {
 		go runReaders(half)
 	}
 }

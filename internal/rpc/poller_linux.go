@@ -12,11 +12,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const maxPolledEventCount = 256
+const (
+	maxPolledEventCount = 256
+	// rescueInterval is short enough that a client's pings are answered in time.
+	rescueInterval = pingInterval
+)
 
 // poller is an edge-triggered epoll instance, for which one goroutine waits in the runtime's own poller. Both exist
 // only while a reader is registered, so that a closed client leaves neither. The zero value is ready for use.
 type poller struct {
+	// hasRescue enables rescueReaders. It is set before the first registration.
+	hasRescue bool
+
 	mutex sync.Mutex
 	// file is the epoll instance, or nil. descriptor is valid while file is set.
 	file       *os.File
@@ -97,6 +104,9 @@ func (p *poller) startLocked() error {
 	p.descriptor = descriptor
 	p.readers = map[uint64]*polledReader{}
 	go p.dispatchEvents(file, rawFile)
+	if p.hasRescue {
+		go p.rescueReaders(rawFile)
+	}
 	return nil
 }
 
@@ -104,14 +114,11 @@ func (p *poller) startLocked() error {
 // goroutines that the readers have woken, its timers and its own sockets. Each later event wakes it again.
 func (p *poller) dispatchEvents(file *os.File, rawFile syscall.RawConn) {
 	events := make([]unix.EpollEvent, maxPolledEventCount)
-	var owned []*polledReader
+	var queued []*polledReader
 	err := rawFile.Read(func(fd uintptr) (isDone bool) {
-		for eventCount := len(events); eventCount == len(events); {
-			eventCount = pollEvents(fd, events)
-			owned = p.appendOwnedReaders(owned[:0], events[:eventCount])
-			runReaders(owned)
-			clear(owned)
-		}
+		queued = p.appendQueuedReaders(queued[:0], fd, events)
+		runReaders(queued)
+		clear(queued)
 		return false
 	})
 	p.mutex.Lock()
@@ -120,6 +127,35 @@ func (p *poller) dispatchEvents(file *os.File, rawFile syscall.RawConn) {
 		// The readers would never run again.
 		panic(fmt.Sprintf("rpc: wait for the events of %d sockets: %v", len(p.readers), err))
 	}
+}
+
+// rescueReaders periodically gives each reader with an unhandled event a goroutine, until the file is closed. So a
+// handler that blocks against its contract, for example on a hung disk, delays other connections by rescueInterval.
+func (p *poller) rescueReaders(rawFile syscall.RawConn) {
+	events := make([]unix.EpollEvent, maxPolledEventCount)
+	for {
+		time.Sleep(rescueInterval)
+		err := rawFile.Control(func(fd uintptr) { p.appendQueuedReaders(nil, fd, events) })
+		if err != nil {
+			return
+		}
+		p.mutex.Lock()
+		for _, reader := range p.readers {
+			if reader.isQueued.Load() {
+				go runReaders([]*polledReader{reader})
+			}
+		}
+		p.mutex.Unlock()
+	}
+}
+
+// appendQueuedReaders records all pending events, with events as its buffer, and appends the readers that it queues.
+func (p *poller) appendQueuedReaders(queued []*polledReader, fd uintptr, events []unix.EpollEvent) []*polledReader {
+	for eventCount := len(events); eventCount == len(events); {
+		eventCount = pollEvents(fd, events)
+		queued = p.recordEvents(queued, events[:eventCount])
+	}
+	return queued
 }
 
 // pollEvents does not wait, so it bypasses the scheduler as transfer does. It fails only for invalid arguments.
@@ -136,8 +172,7 @@ func pollEvents(fd uintptr, events []unix.EpollEvent) (eventCount int) {
 	}
 }
 
-// appendOwnedReaders records events, and appends the readers that the caller must run.
-func (p *poller) appendOwnedReaders(owned []*polledReader, events []unix.EpollEvent) []*polledReader {
+func (p *poller) recordEvents(queued []*polledReader, events []unix.EpollEvent) []*polledReader {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, event := range events {
@@ -147,8 +182,9 @@ func (p *poller) appendOwnedReaders(owned []*polledReader, events []unix.EpollEv
 		}
 		isOwner := reader.addEvent(event.Events != unix.EPOLLIN)
 		if isOwner {
-			owned = append(owned, reader)
+			reader.isQueued.Store(true)
+			queued = append(queued, reader)
 		}
 	}
-	return owned
+	return queued
 }

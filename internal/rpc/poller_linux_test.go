@@ -22,6 +22,15 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 	require.Eventually(t, condition, time.Minute, time.Millisecond, description)
 }
 
+// startWithoutRescue returns a server in which rescueReaders cannot conceal a lost event or a blocked poller.
+func startWithoutRescue(t *testing.T) *fixture {
+	f := startLoopback(t, false)
+	f.server.poller.mutex.Lock()
+	defer f.server.poller.mutex.Unlock()
+	f.server.poller.hasRescue = false
+	return f
+}
+
 // startSplittingProxy replaces f.address by a proxy for one connection, which forwards it in pieces of random size.
 func (f *fixture) startSplittingProxy(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -130,7 +139,7 @@ func TestIdleConnectionsHaveNoGoroutine(t *testing.T) {
 		require.NoError(t, f.callEcho(pool))
 		pools = append(pools, pool)
 	}
-	waitUntil(t, "only two pollers remain", func() bool { return runtime.NumGoroutine() <= initialCount+2 })
+	waitUntil(t, "only the pollers remain", func() bool { return runtime.NumGoroutine() <= initialCount+3 })
 	for _, pool := range pools {
 		pool.Close()
 	}
@@ -140,7 +149,7 @@ func TestIdleConnectionsHaveNoGoroutine(t *testing.T) {
 
 func TestEndOfStreamThatSharesAnEventWithDataIsNoticed(t *testing.T) {
 	const connectionCount = maxPolledEventCount + 10
-	f := startLoopback(t, false)
+	f := startWithoutRescue(t)
 	calls := f.holdCalls(methodCustom, AccessKey)
 	sockets := f.dialPolled(t, connectionCount)
 	resume := f.blockPoller(t)
@@ -156,7 +165,7 @@ func TestEndOfStreamThatSharesAnEventWithDataIsNoticed(t *testing.T) {
 func TestBacklogLeavesThePollerAfterATimeSlice(t *testing.T) {
 	const requestCount = 2
 	for _, connectionCount := range []int{1, requestCount} {
-		f := startLoopback(t, false)
+		f := startWithoutRescue(t)
 		var startedCount atomic.Int64
 		HandleAsync(f.server, methodCustom, AccessKey, func(call *Call, _ *testMessage) {
 			requestNumber := startedCount.Add(1)
@@ -177,6 +186,26 @@ func TestBacklogLeavesThePollerAfterATimeSlice(t *testing.T) {
 		writeRequests(t, sockets[0], methodEcho, nil, 1)
 		waitUntil(t, "another connection is served", func() bool { return len(otherCalls) == 1 })
 	}
+}
+
+func TestBlockedHandlerStallsNoOtherPolledConnection(t *testing.T) {
+	const connectionCount = 3
+	f := startLoopback(t, false)
+	var startedCount atomic.Int64
+	HandleAsync(f.server, methodCustom, AccessKey, func(call *Call, _ *testMessage) {
+		startedCount.Add(1)
+		<-t.Context().Done()
+		call.Reply(nil)
+	})
+	sockets := f.dialPolled(t, connectionCount)
+	resume := f.blockPoller(t)
+	// These two share a batch, and the third arrives while the poller is blocked.
+	writeRequests(t, sockets[0], methodCustom, nil, 1)
+	writeRequests(t, sockets[1], methodCustom, nil, 1)
+	resume()
+	waitUntil(t, "the batch has started", func() bool { return startedCount.Load() == connectionCount-1 })
+	writeRequests(t, sockets[2], methodCustom, nil, 1)
+	waitUntil(t, "the later request has started", func() bool { return startedCount.Load() == connectionCount })
 }
 
 func TestConnectionThatMustWaitLeavesThePoller(t *testing.T) {

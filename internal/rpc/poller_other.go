@@ -8,7 +8,7 @@ import (
 )
 
 // poller accepts no socket on this system, so each has a goroutine.
-type poller struct{}
+type poller struct{ hasRescue bool }
 
 func (*poller) registerReader(syscall.RawConn, *polledReader) (unregister func(), err error) {
 	return nil, errors.ErrUnsupported

@@ -96,6 +96,7 @@ func NewServer(options ServerOptions) *Server {
 	s := &Server{
 		options:        options,
 		activity:       activity{startTime: time.Now()},
+		poller:         poller{hasRescue: true},
 		connections:    map[*serverConnection]struct{}{},
 		admittedCounts: map[bool]int{},
 		usageByKey:     map[string]*keyUsage{},
