@@ -52,4 +52,4 @@ more, and a library must not change that setting. On six saturated cores the pro
 | Flushing the memtables that Pebble has outgrown (`fe0b018`, kept) | In the first 20 s of `peak` at 8 KiB on a shared machine, skip list searches fell from 4.7; 5.1; 5.0% of all samples to 2.5; 2.2; 2.5%, and all of Pebble from 6.4; 7.0; 6.8% to 5.2; 5.7; 5.1%. |
 | Writing a connection's only reply on the goroutine that answers, together with delayed ACKs | 768; 722; 719 µs against 811; 750; 723. The ranges overlap, and it puts system calls on Raft's goroutines. |
 
-Not tried: one polling goroutine for all of a client's connections. Over half of a client's thread wake-ups come from the runtime's network poller.
+Over half of a client's thread wake-ups came from the runtime's network poller, which led to [one goroutine for many connections](shared-poller.md).

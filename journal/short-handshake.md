@@ -29,9 +29,20 @@ The servers had no delay between them, which spares the old version one round tr
 Resumption also saves a signature and two verifications. `go test ./internal/rpc -run '^$' -bench Connect -cpu 1` gave 900 to 1,107 µs for both ends (median 1,036),
 against 954 to 1,464 (median 1,325) before, in six alternating runs. The largest remaining part is the key exchange.
 
+## Dialing storage servers during the first lookup
+
+In a cluster of up to 16 storage servers, a client's first get dials all of them before its lookup. That leaves 6 round trips. Medians as above, but with the delay between
+the servers too, 3 metadata and 8 storage servers, and six cores for everything:
+
+| `9c4cb00` | Without | With |
+|---|---|---|
+| 64.2; 63.5; 64.0 | 28.9; 30.2; 37.2 | 26.8; 28.7; 30.6 |
+
+Two of the gains are below a round trip, probably because six more handshakes compete for the cores. Larger clusters gain nothing.
+
 ## Rejected
 
 - Sending requests once the certificate is verified. A holder of a certificate without the key's secret would receive them.
 - X25519 alone for resumed sessions. They would lose post-quantum forward secrecy.
 - TLS early data, which can be replayed, and TCP Fast Open, which needs a sysctl and a cookie from each server.
-- Dialing every server in advance: 272 handshakes on the fleet for a job that needs four.
+- Dialing every server of a large cluster in advance: 272 handshakes on the fleet for a job that needs four.
