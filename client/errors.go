@@ -66,6 +66,7 @@ var sentinelsByCode = map[protocol.Code]error{
 	protocol.Code_NOT_LEADER:          ErrUnavailable,
 	protocol.Code_UNAVAILABLE:         ErrUnavailable,
 	protocol.Code_OVERLOADED:          ErrUnavailable,
+	protocol.Code_DISK_FULL:           ErrUnavailable,
 	protocol.Code_STALE_MAP:           ErrUnavailable,
 	protocol.Code_WRITE_ID_EXPIRED:    ErrWriteIDExpired,
 	protocol.Code_INVALID_ARGUMENT:    ErrInvalidArgument,

@@ -116,6 +116,20 @@ groups:
         annotations:
           summary: "The fullest disk is {{ $value | humanizePercentage }} used."
           description: "A full disk refuses new fragments. Add capacity, or free the space that other programs use on it."
+      - alert: CpstoreMetadataDiskNearlyFull
+        expr: max(cpstore_cluster_max_metadata_disk_used_ratio) > 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The fullest metadata disk is {{ $value | humanizePercentage }} used."
+          description: "At 100%, puts are refused. Enlarge the metadata disks, or add metadata servers."
+      - alert: CpstoreMetadataDiskFull
+        expr: max(cpstore_cluster_max_metadata_disk_used_ratio) >= 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A metadata disk is full."
+          description: "Puts fail once most replicas of a shard are. See 'Metadata disks are full' in docs/operations.md."
       - alert: CpstoreAbortedWriteNotReclaimed
         expr: max(cpstore_cluster_oldest_unconfirmed_fragment_age_seconds) > 15 * 60
         for: 1m

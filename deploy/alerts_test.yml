@@ -18,6 +18,7 @@ tests:
       - {series: 'cpstore_cluster_free_bytes{instance="metadata-1"}', values: 20x90}
       - {series: 'cpstore_cluster_capacity_bytes{instance="metadata-1"}', values: 100x90}
       - {series: 'cpstore_cluster_max_disk_used_ratio{instance="metadata-1"}', values: 0.9x90}
+      - {series: 'cpstore_cluster_max_metadata_disk_used_ratio{instance="metadata-1"}', values: 0.7x90}
       - {series: 'cpstore_cluster_oldest_unconfirmed_fragment_age_seconds{instance="metadata-1"}', values: 330x90}
       - {series: 'cpstore_cluster_queued_deletes{instance="metadata-1"}', values: 5000x90}
     promql_expr_test:
@@ -89,6 +90,7 @@ tests:
       - {series: 'cpstore_cluster_free_bytes{instance="metadata-1"}', values: 10x90}
       - {series: 'cpstore_cluster_capacity_bytes{instance="metadata-1"}', values: 100x90}
       - {series: 'cpstore_cluster_max_disk_used_ratio{instance="metadata-1"}', values: 0.97x90}
+      - {series: 'cpstore_cluster_max_metadata_disk_used_ratio{instance="metadata-1"}', values: 1x90}
       - {series: 'cpstore_cluster_queued_deletes{instance="metadata-1"}', values: 200000+1000x90}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -107,6 +109,7 @@ tests:
           - {labels: '{alertname="CpstoreNodesDown"}', value: 1}
           - {labels: '{alertname="CpstoreDisksOffline"}', value: 1}
           - {labels: '{alertname="CpstorePutsRefused"}', value: 1}
+          - {labels: '{alertname="CpstoreMetadataDiskFull"}', value: 1}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 60m
         exp_samples:
@@ -115,10 +118,12 @@ tests:
           - {labels: '{alertname="CpstoreNodesDown"}', value: 1}
           - {labels: '{alertname="CpstoreDisksOffline"}', value: 1}
           - {labels: '{alertname="CpstorePutsRefused"}', value: 1}
+          - {labels: '{alertname="CpstoreMetadataDiskFull"}', value: 1}
           - {labels: '{alertname="CpstoreShardsUnderReplicated"}', value: 1}
           - {labels: '{alertname="CpstoreMetadataServerSlow"}', value: 1}
           - {labels: '{alertname="CpstoreCapacityLow"}', value: 1}
           - {labels: '{alertname="CpstoreDiskNearlyFull"}', value: 1}
+          - {labels: '{alertname="CpstoreMetadataDiskNearlyFull"}', value: 1}
           - {labels: '{alertname="CpstoreRepairStalled"}', value: 1}
           - {labels: '{alertname="CpstoreRecoveryUnconfirmed"}', value: 1}
           - {labels: '{alertname="CpstoreStripesUncounted"}', value: 1}
@@ -160,3 +165,15 @@ tests:
             exp_annotations:
               summary: "The oldest unreclaimed aborted write is 17m 0s old."
               description: "Space is due back within 15 minutes at the default stage_timeout. Check that every shard has a leader that the storage servers can reach."
+  - name: a maintenance raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'cpstore_cluster_map_epoch{instance="metadata-1"}', values: 7x90}
+      - {series: 'cpstore_cluster_down_nodes{instance="metadata-1"}', values: 2x90}
+      - {series: 'cpstore_cluster_planned_down_nodes{instance="metadata-1"}', values: 2x90}
+      - {series: 'cpstore_cluster_under_replicated_shards{instance="metadata-1"}', values: 33x90}
+      - {series: 'cpstore_cluster_degraded_stripes{instance="metadata-1"}', values: 9000x90}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 89m
+        exp_samples: []

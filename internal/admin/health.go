@@ -60,6 +60,9 @@ func (s *Status) listProblems() (problems []string) {
 		} else if node.IsDown || node.HeartbeatAgeMs >= uint64(healthyPeriod.Milliseconds()) {
 			problems = append(problems, fmt.Sprintf("node %q sends no heartbeats", node.Name))
 		}
+		if node.MetadataDisk.IsFull() {
+			problems = append(problems, fmt.Sprintf("metadata server %q has a full disk", node.Name))
+		}
 		for _, disk := range node.Disks {
 			if disk.State == stateMissing {
 				problems = append(problems, fmt.Sprintf("disk %q of node %q is missing", disk.Path, node.Name))

@@ -118,6 +118,8 @@ type NodeStatus struct {
 	Version string `json:"version"`
 	// MaintenanceEnd is zero unless the node is in maintenance.
 	MaintenanceEnd time.Time `json:"maintenance_end,omitzero"`
+	// MetadataDisk is set for a metadata server that reports it.
+	MetadataDisk *MetadataDisk `json:"metadata_disk,omitempty"`
 	// RecommendedSysctls has NAME=VALUE for each kernel setting that should change on the machine.
 	RecommendedSysctls []string `json:"recommended_sysctls,omitempty"`
 }
@@ -210,6 +212,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 			State: formatEnum(node.State.String()), IsDown: reported.IsDown, HeartbeatAgeMs: reported.HeartbeatAgeMs,
 			ClockSkewMs: reported.ClockSkewMs, RecommendedSysctls: reported.RecommendedSysctls,
 			IsSlow: node.IsSlow, Version: reported.Version, MaintenanceEnd: maintenanceEnd,
+			MetadataDisk: newMetadataDisk(reported.MetadataSpace),
 			ReplicaCount: replicaCounts[node.Id], LeaderCount: leaderCounts[node.Id], Disks: disks[node.Id],
 		})
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/headroom"
 	"github.com/curlew-genomics/cpstore/internal/inventory"
+	"github.com/curlew-genomics/cpstore/internal/metadata"
 	"github.com/curlew-genomics/cpstore/internal/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/node"
 	"github.com/curlew-genomics/cpstore/internal/parallelism"
@@ -49,6 +50,7 @@ func (a *application) newNodeCommand(name, short string) *cobra.Command {
 			go parallelism.Adjust(command.Context(), len(nodeConfig.GetDiskPaths()))
 			if nodeConfig.Role == config.RoleMetadata {
 				cacheBytes := cmp.Or(int64(nodeConfig.CacheSize), multiraft.DefaultBlockCacheBytes)
+				headroom.LimitMemory(metadata.ComputeMemoryLimit(cacheBytes))
 				go headroom.Adjust(command.Context(), cacheBytes/2)
 			}
 			environment := node.NewEnvironment(a.newLogger(logLevel))

@@ -68,6 +68,12 @@ func formatStatus(status *admin.Status) string {
 		if node.ReplicaCount > 0 {
 			details = fmt.Sprintf("leads %d of %d groups", node.LeaderCount, node.ReplicaCount)
 		}
+		if node.MetadataDisk != nil {
+			details = strings.TrimPrefix(details+", "+humanize.IBytes(node.MetadataDisk.FreeBytes)+" free", ", ")
+		}
+		if node.MetadataDisk.IsFull() {
+			state += ", full"
+		}
 		var disks []string
 		for _, disk := range node.Disks {
 			disks = append(disks, formatDisk(disk))

@@ -68,6 +68,8 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		{"capacity_bytes", "Capacity of the active disks.", float64(status.Capacity.TotalBytes)},
 		{"free_bytes", "Free space of the active disks.", float64(status.Capacity.FreeBytes)},
 		{"max_disk_used_ratio", "Used share of the fullest active disk.", status.Capacity.MaxDiskUsedRatio},
+		{"max_metadata_disk_used_ratio", "Used share of the fullest metadata disk, with its reserve.",
+			status.ComputeMaxMetadataUsedRatio()},
 		{"queued_deletes", "Fragment deletes that no disk has acknowledged yet.", float64(status.Reclamation.QueuedDeleteCount)},
 		{"unreclaimed_bytes", "Deleted data that still takes space.", float64(status.Reclamation.UnreclaimedBytes)},
 		{"unconfirmed_fragments", "Stored fragments whose write is uncommitted, or aborted and not yet reclaimed.", float64(status.Reclamation.UnconfirmedFragmentCount)},

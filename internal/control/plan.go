@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -73,6 +74,9 @@ func (d *draft) plan(observed *observation) {
 		}
 	}
 	d.markSlowNodes(observed.slowNodeIDs, len(candidates))
+	candidates = slices.DeleteFunc(candidates, func(node *protocol.Node) bool {
+		return observed.nodes[node.Id].heartbeat.MetadataSpace.IsFull()
+	})
 	newBalancer(d, candidates).balance(observed.groupReports, observed.load)
 	d.drainReplacedDisks(observed, lostTimeout)
 	d.finishDrains(observed.groupReports)

@@ -45,6 +45,13 @@ func Adjust(ctx context.Context, maxHeadroomBytes int64) {
 	}
 }
 
+// LimitMemory makes the collector keep the process below limitBytes, unless the environment sets GOMEMLIMIT.
+func LimitMemory(limitBytes int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(limitBytes)
+	}
+}
+
 func readByteCount(metricName string) int64 {
 	samples := []metrics.Sample{{Name: metricName}}
 	metrics.Read(samples)

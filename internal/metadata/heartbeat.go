@@ -31,6 +31,10 @@ func (h *delayHistory) addSample(delay time.Duration) {
 // fillHeartbeat reports the groups that the server leads. It reads only cached state.
 func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 	request.SyncCount = &protocol.SyncCount{StoreId: s.host.StoreID(), Count: s.host.SyncCount()}
+	space := s.host.GetSpace()
+	request.MetadataSpace = &protocol.MetadataSpace{
+		CapacityBytes: space.CapacityBytes, AvailableBytes: space.AvailableBytes,
+	}
 	request.MountPoint = s.options.Node.MountPoint
 	s.delays.addSample(s.host.GetSyncDuration() + s.transport.pool.GetMinRoundTripTime())
 	request.ReplicationDelayUs = s.delays.medianMicroseconds.Load()

@@ -3,19 +3,23 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/agent"
 	"github.com/curlew-genomics/cpstore/internal/control"
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/membership"
 	"github.com/curlew-genomics/cpstore/internal/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -26,6 +30,10 @@ import (
 
 // maxSegmentBytes is the largest log segment that Options.CacheBytes selects.
 const maxSegmentBytes = 4 << 20
+
+// ComputeMemoryLimit returns a size that a server's live memory stays below, whatever it stores. The caches take
+// up to 1.6 x cacheBytes. The constant covers the memtables, and the limits on requests, replies and Raft's queues.
+func ComputeMemoryLimit(cacheBytes int64) int64 { return 2*cacheBytes + 3<<30 }
 
 // Options configures a Server.
 type Options struct {
@@ -71,7 +79,10 @@ type Server struct {
 	// listings bounds the listings that run at a time.
 	listings, verdicts *admission.Queue
 
-	announcer     announcer
+	announcer   announcer
+	fullDiskLog rate.Sometimes
+	// isOpen is set once ctx is.
+	isOpen        atomic.Bool
 	isServing     atomic.Bool
 	isHandingOver atomic.Bool
 
@@ -105,9 +116,15 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 		deleteSlots:  semaphore.NewWeighted(maxConcurrentDeletes),
 	}
 	s.lookupQueue.wakeUp.L = &s.lookupQueue.mutex
-	var err error
+	s.fullDiskLog.Interval = time.Minute
+	s.options.FS = filesystem.RetryWhileFull(options.FS, s.waitForSpace)
+	cacheBytes := cmp.Or(options.CacheBytes, multiraft.DefaultBlockCacheBytes)
+	err := adjustReserveFile(options.FS, options.Directory, cacheBytes)
+	if err != nil {
+		options.Logger.Warn("cannot adjust the reserve file", "directory", options.Directory, "error", err)
+	}
 	s.member, err = membership.Open(membership.Options{
-		Node: options.Node, Directory: options.Directory, FS: options.FS,
+		Node: options.Node, Directory: options.Directory, FS: s.options.FS,
 		InitialAddresses: options.InitialAddresses, Settings: options.Settings, AdminKey: options.AdminKey,
 		OpenHost: s.openHost, Router: options.Router, Server: options.Server, Agent: options.Agent, Logger: options.Logger,
 	})
@@ -116,6 +133,7 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	s.isOpen.Store(true)
 	go func() {
 		defer close(s.done)
 		if err := s.run(); !errors.Is(err, context.Canceled) {

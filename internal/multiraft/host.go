@@ -44,6 +44,11 @@ type Host struct {
 	pendingProposalCount, pendingProposalBytes atomic.Int64
 	heldRedirectCount                          atomic.Int64
 
+	space     atomic.Pointer[Space]
+	logGrowth chan struct{} // wakes watchSpace
+	// fullNodeIDs is nil unless this host or a peer is full.
+	fullNodeIDs atomic.Pointer[map[uint32]bool]
+
 	loop      *eventLoop
 	inbox     inbox
 	peers     peerTable
@@ -80,6 +85,8 @@ func Open(options Options) (*Host, error) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.inbox.wake = make(chan struct{}, 1)
 	h.groups.Store(&map[uint32]*group{})
+	h.space.Store(&Space{})
+	h.logGrowth = make(chan struct{}, 1)
 	h.reads.initialize(h)
 	h.snapshots.initialize()
 	if err := h.recoverStore(); err != nil {
@@ -97,6 +104,8 @@ func Open(options Options) (*Host, error) {
 	h.tasks.Go(h.loop.writeFrames)
 	h.tasks.Go(h.loop.run)
 	h.tasks.Go(h.flushOutgrownMemTables)
+	h.tasks.Go(h.watchSpace)
+	h.tasks.Go(h.compactWhileFull)
 	h.tasks.Go(func() { h.tablePacer.watchBacklog(h.ctx, h.db) })
 	return h, nil
 }

@@ -32,6 +32,7 @@ type eventLoop struct {
 	// writingWaiters wait for the frame in flight, unsealedWaiters for the next one.
 	writingWaiters, unsealedWaiters []syncWaiter
 
+	reportedLogBytes  int64
 	handOverEndTick   int64
 	batching          batchingState
 	truncation        truncationState
@@ -347,6 +348,7 @@ func (l *eventLoop) finishWrite(frame *raftlog.Frame) {
 	l.log.Finish(frame)
 	l.host.syncCount.Store(l.log.SyncCount())
 	l.isWriting = false
+	l.reportLogGrowth()
 	for _, waiter := range l.writingWaiters {
 		l.releaseWaiter(waiter)
 	}
@@ -370,6 +372,7 @@ func (l *eventLoop) tick() {
 	l.host.tickCount.Store(l.tickCount)
 	l.updateBatching()
 	havePeersChanged := l.tickPeers()
+	l.publishFullNodes()
 	for _, g := range *l.host.groups.Load() {
 		if g.node == nil {
 			continue

@@ -20,6 +20,7 @@ type contact struct {
 	heardTick, liveTick, sharedTick int64
 	refusesLeadership               bool
 	isCatchingUp                    bool
+	isFull                          bool
 }
 
 // peerTable is updated by Receive, so a backlog in the inbox cannot make a peer look silent.
@@ -37,7 +38,7 @@ func newContact() *contact {
 	return &contact{heardTick: neverTick, liveTick: neverTick, sharedTick: neverTick}
 }
 
-func (t *peerTable) recordBatch(header batchHeader, tick int64) {
+func (t *peerTable) recordBatch(header batchHeader, tick int64) (hasSpaceChanged bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if header.syncCount > t.witnessedCounts[header.storeID] {
@@ -50,16 +51,19 @@ func (t *peerTable) recordBatch(header batchHeader, tick int64) {
 	}
 	c.heardTick = tick
 	if header.kind != kindMessages {
-		return // Only batches from the event loop prove that it runs.
+		return false // Only batches from the event loop prove that it runs.
 	}
 	c.incarnation, c.refusesLeadership = header.incarnation, header.flags&flagRefusesLeadership != 0
 	c.isCatchingUp = header.flags&flagIsCatchingUp != 0
+	wasFull := c.isFull
+	c.isFull = header.flags&flagIsFull != 0
 	if header.flags&flagHasContact != 0 {
 		c.liveTick = tick
 	}
 	if header.flags&flagSharesGroup != 0 {
 		c.sharedTick = tick
 	}
+	return c.isFull != wasFull
 }
 
 // GetWitnessedCount returns the highest SyncCount that a batch from the store has
@@ -83,7 +87,10 @@ func (h *Host) Receive(batch []byte) error {
 	if header.toNodeID != nodeID {
 		return newBatchError("it is addressed to node %d, but this is node %d", header.toNodeID, nodeID)
 	}
-	h.peers.recordBatch(header, h.tickCount.Load())
+	hasSpaceChanged := h.peers.recordBatch(header, h.tickCount.Load())
+	if hasSpaceChanged {
+		h.inbox.addCommand(h.loop.publishFullNodes)
+	}
 	switch header.kind {
 	case kindMessages:
 		messages, err := decodeMessages(bytes.Clone(body), header.nodeID, nodeID)
@@ -233,6 +240,9 @@ func (l *eventLoop) sendBatch(p *peer) {
 	}
 	if l.host.IsCatchingUp() {
 		flags |= flagIsCatchingUp
+	}
+	if l.host.GetSpace().IsFull() {
+		flags |= flagIsFull
 	}
 	l.host.options.Transport.Send(p.nodeID, l.host.finishBatch(p.batch, p.nodeID, kindMessages, flags))
 	p.batch = startBatch(p.batch)

@@ -34,6 +34,8 @@ const (
 	flagSharesGroup
 	// flagIsCatchingUp: the sender would stall a group that it began to lead now. v0.1.0 ignores it.
 	flagIsCatchingUp
+	// flagIsFull: only the reserve is left of the sender's disk. v0.1.0 ignores it.
+	flagIsFull
 )
 
 type batchHeader struct {

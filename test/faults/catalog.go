@@ -329,7 +329,7 @@ func (f *fault) planFullDisk() {
 		f.planDiskErrors(func(r *rules) { r.Disk.IsFull, r.Disk.IsWriteRefused = true, true })
 		return
 	}
-	targets := f.pickTargets(config.RoleStorage)
+	targets := f.pickTargets(diskRoles...)
 	f.inject = func() error { return f.addRules(targets, func(r *rules) { r.Disk.IsFull = true }) }
 }
 

@@ -1,0 +1,69 @@
+package metadata
+
+import (
+	"crypto/rand"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/curlew-genomics/cpstore/internal/async"
+	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// A metadata disk has three defences against filling up. Shards refuse to grow while only the reserve is left.
+// If something else takes that too, writes wait for space while reads continue. And a start deletes the reserve file.
+
+const (
+	reserveFileName     = "RESERVE"
+	minReserveFileBytes = 256 << 10
+	maxReserveFileBytes = 16 << 20
+	spaceRetryInterval  = 100 * time.Millisecond
+)
+
+// checkSpace refuses a command that adds rows to a shard whose disks are full.
+func (s *Server) checkSpace(request *protocol.ProposeRequest) error {
+	if s.host.HasSpaceQuorum(request.ShardId) {
+		return nil
+	}
+	switch request.Command.Operation.(type) {
+	case *protocol.Command_Commit, *protocol.Command_CreateUpload, *protocol.Command_AttachAttempt,
+		*protocol.Command_FinishPart, *protocol.Command_SetTags:
+		return protocol.Errorf(protocol.Code_DISK_FULL,
+			"the metadata disks of shard %d are full: delete objects or add metadata servers", request.ShardId)
+	}
+	return nil
+}
+
+// waitForSpace delays the retry of a write that found no space. A server that is opening or closing does not retry.
+func (s *Server) waitForSpace() (mayRetry bool) {
+	if !s.isOpen.Load() {
+		return false
+	}
+	s.fullDiskLog.Do(func() {
+		s.options.Logger.Error("the metadata disk has no free space; writes wait", "directory", s.options.Directory)
+	})
+	return async.Sleep(s.ctx, spaceRetryInterval) == nil
+}
+
+// adjustReserveFile deletes the reserve file if the server could not start otherwise, or creates it if it fits.
+func adjustReserveFile(fileSystem vfs.FS, directory string, cacheBytes int64) error {
+	usage, err := fileSystem.GetDiskUsage(directory)
+	if err != nil {
+		return err
+	}
+	size := uint64(min(max(cacheBytes/64, minReserveFileBytes), maxReserveFileBytes))
+	path := fileSystem.PathJoin(directory, reserveFileName)
+	_, err = fileSystem.Stat(path)
+	exists := err == nil
+	switch {
+	case exists && (usage.AvailBytes < size):
+		return fileSystem.Remove(path)
+	case !exists && (usage.AvailBytes > 2*size):
+		// A compressing file system would allocate nothing for zeros.
+		contents := make([]byte, size)
+		rand.Read(contents)
+		return filesystem.ReplaceFile(fileSystem, path, contents)
+	}
+	return nil
+}
