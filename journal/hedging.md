@@ -78,3 +78,13 @@ p99 of 137 ms, and the new code collapsed to 11 s, with errors. The cause was no
 Under overload on 4 cores (14,000 ops/s offered for 5 s), the old code delivered 12,435, 13,895 and 8,394 ops/s, and the new code
 11,080, 10,337 and 7,895. Four more pairs at 16,000 varied sixfold with the host's load, so a loss is neither shown nor excluded.
 Hedges do not explain one: the old code hedged 7 to 11% of its first 40,000 requests and 1 to 12% later, the new code 6 to 9% and 1 to 2%.
+
+## Two bursts of needless hedges
+
+Both showed as rare failures of simulated tests.
+
+- **Every concurrent write probed a slow server.** When its slowness decayed below the threshold, all puts of the next 10 ms chose it, and their
+  hedges raised the hedge delay. One write now probes it while the others keep avoiding it. In `TestTwoSlowServersOfEightAreAvoided` the put p99
+  exceeded 20 ms in 17 of 400 runs; it is now 1 ms in 355 of 360 runs, and 12 ms at most.
+- **The first answer after a client's stall made every other request overdue.** An answer now counts as evidence against a silent server
+  only once it is `minHedgeDelay` old. `TestClientSideStallIsNotAmplified` sent up to 67 hedges, and now at most 35 in 360 runs.

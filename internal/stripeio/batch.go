@@ -149,8 +149,12 @@ func (b *batch) isOverdue(straggler *call) bool {
 }
 
 // mayExceedBudget reports whether another server has answered since straggler started, or the silence is too long.
+// That answer must not be recent: when a stall of this client ends, all answers arrive together.
 func (b *batch) mayExceedBudget(straggler *call) bool {
-	return slices.ContainsFunc(b.calls, (*call).isSuccessful) || b.tracker.hasSucceededSince(straggler.startedAt) ||
+	hasAgedAnswer := func(other *call) bool {
+		return other.isSuccessful() && (time.Since(other.startedAt)-other.latency >= b.tracker.minHedgeDelay)
+	}
+	return slices.ContainsFunc(b.calls, hasAgedAnswer) || b.tracker.hasSucceededSince(straggler.startedAt) ||
 		time.Since(straggler.startedAt) >= maxSilenceDuration
 }
 

@@ -42,6 +42,8 @@ const (
 	slownessSampleWeight = 1.0 / 8
 	// slownessThreshold is a factor of 3.
 	slownessThreshold = 1.58
+	// One normal latency takes probedSlowness below the threshold.
+	probedSlowness = 1.75
 	// maxSlowness bounds how long a server that has recovered is avoided.
 	maxSlowness = 2.2
 	// An avoided server yields no samples, so its slowness decays: with each operation that could have

@@ -234,7 +234,10 @@ func (s *staging) replaceSlowDisks(pickers *pickers, diskIDs, keptDiskIDs []uint
 		if s.transfer.getHealth(pickers.view, s.tracker, diskID) != slow {
 			continue
 		}
-		s.tracker.considerServer(pickers.view.NodeByDisk(diskID).Id)
+		isProbe := s.tracker.considerSlowServer(pickers.view.NodeByDisk(diskID).Id)
+		if isProbe {
+			continue
+		}
 		otherDiskIDs := slices.Concat(keptDiskIDs, diskIDs[:index], diskIDs[index+1:])
 		diskIDs[index] = pickers.primary.PreferClass(s.class).PickSubstitute(diskID, otherDiskIDs, isExcluded)
 	}

@@ -58,6 +58,10 @@ type tracker struct {
 	// hedgeDebt is the number of requests that must succeed to refill the hedge budget. It is at most maxHedgeDebt.
 	hedgeDebt          int
 	latestSuccessStart time.Time
+	// agedSuccessStart is latestSuccessStart as of at least minHedgeDelay ago. nextSuccessStart was read at nextReadTime.
+	agedSuccessStart time.Time
+	nextSuccessStart time.Time
+	nextReadTime     time.Time
 }
 
 // suspectKey has one field set.
@@ -107,11 +111,20 @@ func (t *tracker) getDelays(size int) hedgeDelays {
 	}
 }
 
-// hasSucceededSince reports whether a request that started after startedAt has succeeded.
+// hasSucceededSince reports whether a request that started after startedAt succeeded at least minHedgeDelay ago.
 func (t *tracker) hasSucceededSince(startedAt time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.latestSuccessStart.After(startedAt)
+	t.ageSuccessesLocked(time.Now())
+	return t.agedSuccessStart.After(startedAt)
+}
+
+func (t *tracker) ageSuccessesLocked(now time.Time) {
+	if now.Sub(t.nextReadTime) >= t.minHedgeDelay {
+		t.agedSuccessStart = t.nextSuccessStart
+		t.nextSuccessStart = t.latestSuccessStart
+		t.nextReadTime = now
+	}
 }
 
 // acquireHedges reports whether the budget covers requestCount hedged requests, and charges them.
@@ -159,6 +172,7 @@ func (t *tracker) recordSuccess(size int, calls []*call) {
 		}
 		t.slownessByNodeID[call.nodeID] = t.slownessByNodeID[call.nodeID].addSample(slowness, now)
 	}
+	t.ageSuccessesLocked(now)
 }
 
 // getLatencyRange requires a successful call.
@@ -233,4 +247,17 @@ func (t *tracker) considerServer(nodeID uint32) float64 {
 	average.value *= slownessDecayFactor
 	t.slownessByNodeID[nodeID] = average
 	return average.getValue(time.Now())
+}
+
+// considerSlowServer is considerServer for a write. It reports whether this write should probe the server, which
+// stays slow for the others until the probe has ended.
+func (t *tracker) considerSlowServer(nodeID uint32) (isProbe bool) {
+	slowness := t.considerServer(nodeID)
+	if slowness > slownessThreshold {
+		return false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.slownessByNodeID[nodeID] = slownessAverage{value: probedSlowness, updatedAt: time.Now()}
+	return true
 }
