@@ -32,7 +32,7 @@ func newLane(mutex *sync.Mutex) *lane {
 }
 
 func (l *lane) hasFreeSlot() bool {
-	return l.runningCount-l.stalledCount < max(int(l.limit.slotCount), 1)
+	return l.runningCount-l.stalledCount < max(int(l.limit.getSlotCount()), 1)
 }
 
 // reserveSlot returns no waiter if a slot was free.
@@ -52,11 +52,11 @@ func (l *lane) endRequest(latency time.Duration) {
 	if isStalled && (l.stalledCount > 0) {
 		l.stalledCount--
 	}
-	if isStalled || (l.limit.slotCount >= 1) {
+	if isStalled || (l.limit.getSlotCount() >= 1) {
 		l.releaseSlot()
 		return
 	}
-	idleDuration := time.Duration(float64(latency)/l.limit.slotCount) - latency
+	idleDuration := time.Duration(float64(latency)/l.limit.getSlotCount()) - latency
 	time.AfterFunc(idleDuration, func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()

@@ -60,6 +60,21 @@ func TestClosedLoopYieldsToLightKeyOfSameClient(t *testing.T) {
 	})
 }
 
+func TestBaseLatencyFromBusyPeriodIsCorrected(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		busyEndTime := time.Now().Add(10 * time.Second)
+		m.getLatency = func() time.Duration {
+			if time.Now().Before(busyEndTime) {
+				return 5 * roundTrip
+			}
+			return roundTrip
+		}
+		defer m.startClosedLoop(t.Context(), newLimiters(1), 100)()
+		m.measureMaxLatency(t.Context(), m.quietLimiter, 18*time.Second)
+		require.LessOrEqual(t, m.measureMaxLatency(t.Context(), m.quietLimiter, time.Second), 4*roundTrip)
+	})
+}
+
 // addLatencySpikes delays one request in 20, which holds a lane far below the server's capacity.
 func (m *model) addLatencySpikes() {
 	var requestCount atomic.Int64
@@ -102,7 +117,7 @@ func TestJitterDoesNotLimitHeavyKey(t *testing.T) {
 		m.getLatency = func() time.Duration {
 			return meanLatency/2 + time.Duration(rand.ExpFloat64()*float64(meanLatency/2))
 		}
-		defer m.startClosedLoop(t.Context(), newLimiters(1), callerCount)()
+		defer m.startClosedLoop(t.Context(), newLimiters(callerCount), 1)()
 		m.measureMaxLatency(t.Context(), m.quietLimiter, 10*time.Second)
 		m.takeTotals()
 		m.measureMaxLatency(t.Context(), m.quietLimiter, 2*time.Second)
