@@ -254,7 +254,7 @@ func (s Step) RecordAnswer(byteCount int) {
 	s.limiter.mutex.Lock()
 	defer s.limiter.mutex.Unlock()
 	if s.isFirst {
-		s.limiter.rates.completionCount++
+		s.limiter.rates.recordCompletion(now)
 	}
 	s.sampled.recordSample(s.startTime, now, latency, s.limiter.getMinLimit(s.sampled.resource))
 	s.releaseSlotsLocked()

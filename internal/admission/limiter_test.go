@@ -152,6 +152,20 @@ func TestStallBelowCapacityIsNotRefused(t *testing.T) {
 	}
 }
 
+func TestPausedCallerThatCatchesUpIsNotRefused(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		limiters := newLimiters(32)
+		m.runOpenLoop(t.Context(), limiters, 0.6, 10*time.Second)
+		time.Sleep(2 * time.Second)
+		m.server.SetLimit(serverCapacity / 2)
+		during := m.runOpenLoop(t.Context(), limiters, 1, 3*time.Second)
+		m.server.SetLimit(serverCapacity)
+		draining := m.runOpenLoop(t.Context(), limiters, 0.6, 8*time.Second)
+		require.Greater(t, draining.maxLatency, time.Second)
+		require.Zero(t, during.refusalCount+draining.refusalCount)
+	})
+}
+
 func TestLastingLossOfCapacityIsRefused(t *testing.T) {
 	runModel(t, func(t *testing.T, m *model) {
 		limiters := newLimiters(1)

@@ -11,8 +11,11 @@ const (
 	rateTimeConstant = 2 * time.Second
 	// provenRateTimeConstant is the decay of rates.provenRate.
 	provenRateTimeConstant = time.Minute
-	// excessFactor exceeds the fluctuation of a constant arrival rate, and the burst that follows a pause of the caller.
+	// excessFactor exceeds the fluctuation of a constant arrival rate.
 	excessFactor = 1.3
+	// A pause is at least minPauseDuration without a completion, in which minMissedCompletionCount were expected.
+	minPauseDuration         = time.Second
+	minMissedCompletionCount = 12
 )
 
 // rates measures how many operations a client starts and completes per second.
@@ -24,6 +27,21 @@ type rates struct {
 	arrivalRate, completionRate float64
 	// provenRate is the highest recent completionRate.
 	provenRate float64
+	// completionTime is that of the latest completion, and pauseEndTime the latest time within a pause.
+	completionTime, pauseEndTime time.Time
+}
+
+func (r *rates) detectPause(now time.Time) {
+	gap := now.Sub(r.completionTime)
+	if (gap >= minPauseDuration) && (gap.Seconds()*r.provenRate >= minMissedCompletionCount) {
+		r.pauseEndTime = now
+	}
+}
+
+func (r *rates) recordCompletion(now time.Time) {
+	r.detectPause(now)
+	r.completionTime = now
+	r.completionCount++
 }
 
 // updateAverages includes the counts in the rates, at most once per rateInterval.
@@ -32,6 +50,7 @@ func (r *rates) updateAverages(now time.Time) {
 	if elapsed < rateInterval {
 		return
 	}
+	r.detectPause(now)
 	// During an overload, a Throttle may hold completionRate below the capacity.
 	if !r.hasExcessArrivals() {
 		r.provenRate *= math.Exp(-elapsed.Seconds() / provenRateTimeConstant.Seconds())
