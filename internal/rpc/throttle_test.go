@@ -54,6 +54,7 @@ func TestDeferrableCallsYieldToClientsButNotToBackgroundWork(t *testing.T) {
 			}
 			var latency time.Duration
 			for range 100 {
+				time.Sleep(10 * serviceTime)
 				startTime := time.Now()
 				_, err := quiet.Call(ctx, f.address, Request{Method: methodCustom})
 				require.NoError(t, err)
