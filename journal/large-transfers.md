@@ -58,7 +58,8 @@ the client decodes around it, as for any corrupt fragment.
   **1 GiB memory budget**: all within the noise of the loaded machine.
 - **The object checksum** copies through a 1 KiB buffer inside `xxh3.Hasher` after its first write (9% of a
   get, cache misses included). Avoiding that needs a fork of the library, so it stays.
-- **Parallel writes within a disk** would lift the bound on tmpfs, but recovery relies on one commit at a time.
+- **Parallel writes within a disk** would lift the bound on tmpfs, but recovery relies on one commit at a time. They were
+  built later, with a segment each (`parallel-commits.md`).
 
 ## The comparison
 
@@ -68,3 +69,41 @@ the client decodes around it, as for any corrupt fragment.
 - Reno in cpstore alone would have left only the peers paced. The comparison sets it for all, in a network namespace.
 - In `contention`, the readers starved MinIO's writers, and they ran until the last swap ended, so a 2 s run
   lasted until the 2 minute timeout. They now stop on time. MinIO still makes under one swap a second.
+
+## Puts in a steady state
+
+`large` used to end after 96 objects, in under 2 s and before any reclamation. It now overwrites them. MinIO cannot do that for
+30 s on tmpfs: it keeps replaced versions in `.trash`, and `MINIO_API_DELETE_CLEANUP_INTERVAL=1s` did not keep the file system from
+filling. A loop per drive that empties `.trash` did, at no cost to its rate (2.80 GiB/s, against 2.79 over 8 s without it).
+
+| Change | Own gain on 5 cores, three alternated runs of 5 s |
+|---|---|
+| Hash the source in 256 KiB reads, and each block as it is encoded | Client CPU per put 48.6–49.3 → 41.5–42.7 ms; 1,699–1,783 → 1,819–1,908 MiB/s |
+| `tcp_notsent_lowat` of 128 KiB, to keep socket pages in the cache | None: 1,715–1,886 MiB/s. Not kept |
+
+What remains is mostly the kernel's: allocating and filling tmpfs pages (39% of a profile on 5 cores), freeing them (10%) and the
+sockets (24%). On 32 cores a GiB costs 6 CPU seconds against 2.6 on five, and the pure memory passes slow down most, by a factor of 3. That suggests
+a bound in memory bandwidth, which was not measured directly.
+
+## A large get to a file
+
+The 0.28 GiB/s were not the store's. A program that only writes 3 GiB to ext4 has the same rate whenever the page cache grows into
+memory that the host must first fault in; it then spends 13 s of CPU in `write`. Three alternated runs on a loaded VM:
+
+| Write-back | MiB/s |
+|---|---|
+| One sync at the end | 245, 294, 229 |
+| A background sync every 64 MiB, as before | 240, 649, 1,393 |
+| `sync_file_range` | 1,475, 431, 1,309 |
+| `O_DIRECT`, one write at a time | 873, 1,053, 1,036 |
+| Write back and evict, 64 MiB behind the writer | 1,754, 1,907, 1,803 |
+
+Always evicting would make a pipeline read its input from the disk again, also where new pages are cheap. So eviction begins only
+when the writes fall 50 ms behind 1 GiB/s. With memory that had been used before, a 3 GiB get took 1.7 to 1.9 s with and without the change.
+On a fresh VM the old client wrote 10.0 GB in 30 s, and the new one 20 GB in 21.1, 10.6 and 9.9 s.
+
+## Latency
+
+In simulation with 3 ms round trips, a 1 MiB window per connection and no bandwidth limit, 64 MiB take 48 to 57 ms to put and 44 to
+48 ms to get, and 256 MiB take 93 and 90 ms. So round trips allow one transfer 1.1 GiB/s at 64 MiB, and over 4 GiB/s for each further byte.
+The pipelining was left unchanged.
