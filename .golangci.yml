@@ -4,6 +4,7 @@ run:
   build-tags:
     - assertions
     - clients
+    - devices
     - release
     - upgrade
 

@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-.PHONY: test-upgrade test-release compare demo dist build test test-race test-clients soak latency faults mutants lint generate
+.PHONY: test-devices test-upgrade test-release compare demo dist build test test-race test-clients soak latency faults mutants lint generate
 
 build:
 	CGO_ENABLED=0 go build -o bin/cpstore ./cmd/cpstore
@@ -64,6 +64,10 @@ test-release: dist
 # Upgrades a loaded cluster from the last release, which it builds from the git history.
 test-upgrade:
 	GOFLAGS="$$GOFLAGS -tags=upgrade,assertions" go test -count 1 -timeout 20m -v -run Upgrade ./test/operations
+
+# Freezes, fills, fails and swaps ext4 and XFS loop devices under a loaded cluster. Requires root and xfsprogs.
+test-devices:
+	GOFLAGS="$$GOFLAGS -tags=devices,assertions" go test -count 1 -timeout 20m -v -run Device ./test/operations
 
 # go vet covers the files that the build tags in .golangci.yml exclude: !assertions and !linux.
 lint:

@@ -1,11 +1,7 @@
 package faults
 
 import (
-	"errors"
-	"io/fs"
-
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/filesystem"
 )
 
 // This file has the faults of the failure domains above and below a server: racks and single disks.
@@ -43,31 +39,6 @@ func (f *fault) planRackLoss() {
 		f.markDamaged(target, false)
 	}
 	f.inject = func() error { return f.loseServers(f.targets) }
-}
-
-// planUnmountedDisk restarts a storage server without one of its mounted disks, and later with it.
-func (f *fault) planUnmountedDisk() {
-	target := f.pickHosts(config.RoleStorage, 1)[0]
-	if len(target.Disks) == 0 {
-		return
-	}
-	mountedPath := pickElement(f.random, target.Disks...)
-	unmountedPath := mountedPath + ".unmounted"
-	restartWithRename := func(oldPath, newPath string) error {
-		return target.runExclusively(target.stopServer, func() error {
-			fileSystem := target.machine.getFileSystem()
-			err := fileSystem.Rename(oldPath, newPath)
-			if errors.Is(err, fs.ErrNotExist) {
-				return nil // Another fault of this round has unmounted or replaced the disk.
-			}
-			return errors.Join(err, filesystem.SyncDirectory(fileSystem, getRootDirectory(target.Server)))
-		}, target.tryStart)
-	}
-	f.inject = func() error {
-		f.markImpaired(target)
-		f.addUndo(func() error { return restartWithRename(unmountedPath, mountedPath) })
-		return restartWithRename(mountedPath, unmountedPath)
-	}
 }
 
 // pickDirectory returns a server's root directory or, half of the time, one of its mounted disks.

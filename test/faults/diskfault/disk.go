@@ -27,6 +27,11 @@ type Rules struct {
 	IsWriteRefused bool `json:",omitempty"`
 	// ErrorDirectory, if set, limits IsSyncFailing and IsWriteRefused to the paths that start with it.
 	ErrorDirectory string `json:",omitempty"`
+	// The changes to the open files below HungDirectory do not return. With AreReadsHung, nor do reads of data files.
+	HungDirectory string `json:",omitempty"`
+	AreReadsHung  bool   `json:",omitempty"`
+	// About one in PagesPerBadSector pages of the segments, summaries and delete logs is unreadable. 0 means none.
+	PagesPerBadSector uint64 `json:",omitempty"`
 	// A misplaced write lands at another offset of its file, and a torn one lacks its end. Both report success.
 	MisplacedWriteProbability float64 `json:",omitempty"`
 	TornWriteProbability      float64 `json:",omitempty"`
@@ -34,7 +39,7 @@ type Rules struct {
 
 // Disk holds the rules of one machine.
 type Disk struct {
-	// MayDelay, if set, selects the files to which SyncDelay applies.
+	// MayDelay, if set, selects the files to which SyncDelay and HungDirectory apply.
 	MayDelay func(path string) bool
 	rules    atomic.Pointer[Rules]
 }
@@ -150,7 +155,8 @@ type handle struct {
 func (h *handle) getRules() *Rules { return h.owner.disk.rules.Load() }
 
 func (h *handle) delayOperation() {
-	if delay, mayDelay := h.getRules().SyncDelay, h.owner.disk.MayDelay; delay > 0 && (mayDelay == nil || mayDelay(h.path)) {
+	delay := h.getRules().SyncDelay
+	if (delay > 0) && h.owner.disk.mayDelay(h.path) {
 		time.Sleep(rand.N(delay))
 	}
 }
@@ -158,6 +164,7 @@ func (h *handle) delayOperation() {
 // syncFile makes durable the changes that were made before the call.
 func (h *handle) syncFile(sync func() error) error {
 	changeCount := h.owner.journal.countChanges(h.changes)
+	h.owner.disk.waitWhileHung(h.path, false)
 	h.delayOperation()
 	rules := h.getRules()
 	if rules.IsSyncFailing && strings.HasPrefix(h.path, rules.ErrorDirectory) {
@@ -176,6 +183,7 @@ func (h *handle) syncFile(sync func() error) error {
 
 // writeFile calls write with the offset and the length that the rules allow.
 func (h *handle) writeFile(offset, length int64, write func(offset, length int64) error) error {
+	h.owner.disk.waitWhileHung(h.path, false)
 	rules := h.getRules()
 	switch {
 	case rules.IsWriteRefused && strings.HasPrefix(h.path, rules.ErrorDirectory):
@@ -222,15 +230,6 @@ type dataFile struct {
 	handle
 }
 
-func (f *dataFile) ReadCachedAt(data []byte, offset int64) bool {
-	return f.getRules().SyncDelay == 0 && f.DataFile.ReadCachedAt(data, offset)
-}
-
-func (f *dataFile) ReadAt(data []byte, offset int64) (int, error) {
-	f.delayOperation()
-	return f.DataFile.ReadAt(data, offset)
-}
-
 func (f *dataFile) WriteVectorAt(buffers [][]byte, offset int64) error {
 	var totalBytes int64
 	for _, data := range buffers {
@@ -248,6 +247,7 @@ func (f *dataFile) WriteVectorAt(buffers [][]byte, offset int64) error {
 func (f *dataFile) SyncData() error { return f.syncFile(f.DataFile.SyncData) }
 
 func (f *dataFile) PunchHole(offset, length int64) error {
+	f.owner.disk.waitWhileHung(f.path, false)
 	return f.owner.journal.runPowered(func() error { return f.DataFile.PunchHole(offset, length) })
 }
 

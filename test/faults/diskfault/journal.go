@@ -189,6 +189,9 @@ func (j *Journal) CutPower(survivalProbability float64) (writeCount int, err err
 
 func (l *changeList) undoWrites(isDropped func() bool) error {
 	file, err := os.OpenFile(l.path, os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // Its disk has been swapped.
+	}
 	if err != nil {
 		return err
 	}
