@@ -30,6 +30,8 @@ const (
 	// the rollback of a metadata store to any sync count that was not saved.
 	mapSaveInterval     = 10 * time.Second
 	witnessSaveInterval = 2 * time.Second
+
+	saveTimeout = 5 * time.Second
 )
 
 // Options are the dependencies of an Agent.
@@ -113,8 +115,22 @@ func (a *Agent) AddWitnessSource(source func(storeID uint64) uint64) { a.witness
 // Close stops the heartbeats and saves what has changed.
 func (a *Agent) Close() {
 	a.cancel()
-	a.workers.Wait()
-	a.logSaveError(errors.Join(a.saveMap(), a.saveWitness()))
+	a.saveWithTimeout(func() error {
+		a.workers.Wait()
+		return errors.Join(a.saveMap(), a.saveWitness())
+	})
+}
+
+// saveWithTimeout leaves save running after saveTimeout, because the directory may share a device with a hung disk.
+func (a *Agent) saveWithTimeout(save func() error) {
+	result := make(chan error, 1)
+	go func() { result <- save() }()
+	select {
+	case err := <-result:
+		a.logSaveError(err)
+	case <-time.After(saveTimeout):
+		a.logSaveError(context.DeadlineExceeded)
+	}
 }
 
 func (a *Agent) loadState() error {

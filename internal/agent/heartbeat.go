@@ -49,7 +49,7 @@ func (a *Agent) Register(ctx context.Context, node *protocol.Node, disks []*prot
 			return nil, fmt.Errorf("register node %q: %w", node.Name, err)
 		}
 		a.registeredAddress.Store(new(node.Address))
-		a.logSaveError(a.saveMap())
+		a.saveWithTimeout(a.saveMap)
 		return response, nil
 	}
 }

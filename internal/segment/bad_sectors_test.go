@@ -61,7 +61,8 @@ func TestBadSectorCostsOnlyItsOwnFragment(t *testing.T) {
 				recovered := openAndScan(t, damaged)
 				defer recovered.Close()
 				for index, fragment := range fragments {
-					found, _ := store.index.getFromMemory(fragment.ID)
+					found, isKnown := store.index.getFromMemory(fragment.ID)
+					require.True(t, isKnown)
 					isInSegment := store.getFilePath(segmentsDirectory, found.segmentID) == damagedPath
 					// The last header before a crash is in one sector only.
 					isLastHeader := (original == crashed) && (index == 29) && (offset == getOffset(found.headerPage))

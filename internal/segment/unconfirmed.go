@@ -88,7 +88,7 @@ func (s *Store) updateFragments(ids []protocol.FragmentID, update func(protocol.
 }
 
 // waitForUnconfirmedBacklog paces the confirmation of a rebuilt index. Each refusal would end the collector's round,
-// and each round scans all remaining rows. On a full disk it returns, since the checkpoint may need that round's deletes.
+// and each round scans all remaining rows. On a full disk it returns, as the checkpoint may need the round's deletes.
 func (s *Store) waitForUnconfirmedBacklog() {
 	const pollInterval, timeout = 100 * time.Millisecond, time.Minute
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)

@@ -16,7 +16,7 @@ func TestCollectorIsLinearAfterRebuild(t *testing.T) {
 		var readCount atomic.Int64
 		runWithCluster(t, func(t *testing.T, c *testCluster) {
 			n := c.startNode("storage", 1)
-			c.setVerdict(protocol.Verdict_VERDICT_KEEP, n.writeMany(0, fragmentCount)...)
+			c.setVerdict(protocol.Verdict_VERDICT_KEEP, n.writeMany(1, fragmentCount)...)
 			n.stop()
 			require.NoError(t, n.memory.RemoveAll("/disk-1/index"))
 			require.NoError(t, n.start())

@@ -42,7 +42,7 @@ type DiskConfig struct {
 	HasClass bool
 }
 
-// diskSlot is a configured directory. It holds one disk after another, and none while it is opening or waiting to retry.
+// diskSlot is a configured directory. It holds one disk after another, and none while it opens or waits to retry.
 type diskSlot struct {
 	server  *Server
 	options *Options

@@ -254,8 +254,9 @@ func (n *testNode) start() error {
 	require.NoError(t, err)
 	n.router, n.registry = router, prometheus.NewRegistry()
 	server, err := Start(t.Context(), Options{
-		Node: &protocol.Node{Name: n.name, Address: n.name, Machine: n.name, Role: protocol.Role_ROLE_STORAGE}, Disks: n.disks,
-		FS: n.memory, ClusterID: testClusterID, Router: router, Server: rpcServer, Agent: nodeAgent, Registerer: n.registry,
+		Node:  &protocol.Node{Name: n.name, Address: n.name, Machine: n.name, Role: protocol.Role_ROLE_STORAGE},
+		Disks: n.disks,
+		FS:    n.memory, ClusterID: testClusterID, Router: router, Server: rpcServer, Agent: nodeAgent, Registerer: n.registry,
 	})
 	n.server, n.stop = server, sync.OnceFunc(func() {
 		rpcServer.Close()

@@ -12,7 +12,8 @@ func (s *diskSlot) newMetrics() prometheus.Collector {
 	registry := prometheus.NewRegistry()
 	factory := promauto.With(registry)
 	newOptions := func(name, help string) prometheus.Opts {
-		return prometheus.Opts{Name: "cpstore_storage_" + name, Help: help, ConstLabels: prometheus.Labels{"disk": s.config.Path}}
+		labels := prometheus.Labels{"disk": s.config.Path}
+		return prometheus.Opts{Name: "cpstore_storage_" + name, Help: help, ConstLabels: labels}
 	}
 	addGauge := func(name, help string, getValue func() float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts(newOptions(name, help)), getValue)
@@ -41,9 +42,12 @@ func (s *diskSlot) newMetrics() prometheus.Collector {
 	factory.NewCounterFunc(
 		prometheus.CounterOpts(newOptions("background_seconds_total", "Time of a hard disk's background I/O.")),
 		func() float64 { return s.hardDiskLimiter.GetChargedTime().Seconds() })
-	addGauge("capacity_bytes", "Size of the disk's file system.", func() float64 { return float64(s.getStats().CapacityBytes) })
-	addGauge("free_bytes", "Space that is left for fragments.", func() float64 { return float64(s.getStats().FreeBytes) })
-	addGauge("stored_bytes", "Data of the stored fragments.", func() float64 { return float64(s.getStats().StoredBytes) })
+	addGauge("capacity_bytes", "Size of the disk's file system.",
+		func() float64 { return float64(s.getStats().CapacityBytes) })
+	addGauge("free_bytes", "Space that is left for fragments.",
+		func() float64 { return float64(s.getStats().FreeBytes) })
+	addGauge("stored_bytes", "Data of the stored fragments.",
+		func() float64 { return float64(s.getStats().StoredBytes) })
 	addGauge("fragments", "Stored fragments.", func() float64 { return float64(s.getStats().FragmentCount) })
 	addGauge("unconfirmed_fragments", "Stored fragments that are not known to be committed.",
 		func() float64 { return float64(s.backlog.Load().fragmentCount) })
@@ -53,8 +57,10 @@ func (s *diskSlot) newMetrics() prometheus.Collector {
 	addGauge("unreclaimed_bytes", "Data of deleted fragments whose space is still allocated.",
 		func() float64 { return float64(s.getStats().UnreclaimedBytes) })
 	addCounter("commits_total", "Group commits, each with one sync.", func() uint64 { return s.getStats().CommitCount })
-	addCounter("written_bytes_total", "Bytes appended to segments, headers and padding included.", func() uint64 { return s.getStats().WrittenBytes })
-	addCounter("reclaimed_bytes_total", "Data of deleted fragments that has been returned to the file system.", func() uint64 { return s.getStats().ReclaimedBytes })
+	addCounter("written_bytes_total", "Bytes appended to segments, headers and padding included.",
+		func() uint64 { return s.getStats().WrittenBytes })
+	addCounter("reclaimed_bytes_total", "Data of deleted fragments that has been returned to the file system.",
+		func() uint64 { return s.getStats().ReclaimedBytes })
 	addCounter("scrubbed_bytes_total", "Data that the scrubber has read.", s.scrubbedBytes.Load)
 	addCounter("corrupt_fragments_total", "Failed verifications by the scrubber.", s.corruptCount.Load)
 	return registry

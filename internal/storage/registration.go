@@ -68,7 +68,7 @@ func (r *registrar) run(ctx context.Context) {
 	}
 }
 
-// registerSeparately adds the unregistered disks of listing one by one, and closes those that the control group refuses.
+// registerSeparately adds the unregistered disks of listing one by one, and closes those that are refused.
 func (r *registrar) registerSeparately(ctx context.Context, listing []listedSlot) (epoch uint64, err error) {
 	accepted := slices.Clone(listing)
 	for index, listed := range listing {

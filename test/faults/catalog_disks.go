@@ -147,7 +147,7 @@ func (f *fault) planHotSwap() {
 		return target.runExclusively(func() error {
 			fileSystem := target.machine.getFileSystem()
 			_, err := fileSystem.Stat(path)
-			if err != nil {
+			if errors.Is(err, fs.ErrNotExist) {
 				return nil // Another fault of the round has unmounted the disk.
 			}
 			pulledPath := path + ".pulled"
