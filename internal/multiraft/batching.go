@@ -13,7 +13,7 @@ const (
 	minBatchingEntryCount = 100
 	// A shorter interval is below the resolution of the runtime's timers.
 	minBatchInterval      = 500 * time.Microsecond
-	maxBatchInterval      = 4 * time.Millisecond
+	maxBatchInterval      = 2 * time.Millisecond
 	intervalsPerRoundTrip = 2
 )
 
