@@ -51,7 +51,7 @@ func (a *application) newNodeCommand(name, short string) *cobra.Command {
 			if nodeConfig.Role == config.RoleMetadata {
 				cacheBytes := cmp.Or(int64(nodeConfig.CacheSize), multiraft.DefaultBlockCacheBytes)
 				headroom.LimitMemory(metadata.ComputeMemoryLimit(cacheBytes))
-				go headroom.Adjust(command.Context(), cacheBytes/2)
+				go headroom.Adjust(command.Context(), cacheBytes)
 			}
 			environment := node.NewEnvironment(a.newLogger(logLevel))
 			environment.Reloads = a.watchReloadSignals(command.Context(), environment.Logger)

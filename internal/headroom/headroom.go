@@ -27,13 +27,15 @@ const (
 	minLiveBytes = 64 << 20
 )
 
-// Adjust changes the GC percentage until ctx ends, so that the heap may exceed its live size by about
-// maxHeadroomBytes, or by the default if that is more. It does nothing if the environment sets GOGC.
-func Adjust(ctx context.Context, maxHeadroomBytes int64) {
+// Adjust changes the GC percentage until ctx ends, so that the heap may grow to maxHeapBytes, or to the default of
+// twice its live size if that is more. It does nothing if the environment sets GOGC.
+//
+// The limit is on the whole heap, not on the garbage, because each later growth would be a burst of page faults.
+func Adjust(ctx context.Context, maxHeapBytes int64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	policy := governor{maxHeadroomBytes: maxHeadroomBytes, percent: defaultGCPercent}
+	policy := governor{maxHeapBytes: maxHeapBytes, percent: defaultGCPercent}
 	previousBytes := readByteCount("/gc/heap/allocs:bytes")
 	for async.Sleep(ctx, sampleInterval) == nil {
 		totalBytes := readByteCount("/gc/heap/allocs:bytes")
@@ -60,21 +62,23 @@ func readByteCount(metricName string) int64 {
 
 // governor chooses percent.
 type governor struct {
-	maxHeadroomBytes int64
-	bytesPerSample   int64
-	percent          int64
+	maxHeapBytes   int64
+	bytesPerSample int64
+	percent        int64
 }
 
-// addSample reports whether percent has changed. It ignores small differences, because a change stops the world.
+// addSample reports whether percent has changed. A change stops the world, so small ones are made only at the limit.
 func (g *governor) addSample(allocatedBytes, liveBytes int64) (hasChanged bool) {
 	if allocatedBytes > g.bytesPerSample {
 		g.bytesPerSample += (allocatedBytes - g.bytesPerSample) / risingSampleCount
 	} else {
 		g.bytesPerSample -= (g.bytesPerSample - allocatedBytes) / fallingSampleCount
 	}
-	headroomBytes := min(collectionSampleCount*g.bytesPerSample, g.maxHeadroomBytes)
+	headroomBytes := min(collectionSampleCount*g.bytesPerSample, g.maxHeapBytes-liveBytes)
 	percent := max(100*headroomBytes/max(liveBytes, minLiveBytes), defaultGCPercent)
-	hasChanged = 10*max(percent, g.percent) > 11*min(percent, g.percent)
+	isAtLimit := liveBytes+headroomBytes == g.maxHeapBytes
+	isSignificant := 10*max(percent, g.percent) > 11*min(percent, g.percent)
+	hasChanged = (percent != g.percent) && (isAtLimit || isSignificant)
 	if hasChanged {
 		g.percent = percent
 	}
