@@ -42,7 +42,8 @@ writes on most metadata servers.
 
 ## What the five-minute run suggests
 
-The get p99 of single seconds ranged from 111 ms to 3.4 s, and was lower in the second half. None of these causes has been isolated:
+The get p99 of single seconds ranged from 111 ms to 3.4 s, and was lower in the second half. These were the leads;
+[metadata stalls](metadata-stalls.md) has the causes.
 
 - The first two minutes were the worst. The logs of the run show leaders being moved, peers declared silent, and a server marked slow,
   although no fault was injected.
