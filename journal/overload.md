@@ -62,4 +62,4 @@ the earlier build included.
 
 Saturating puts miss the aim of 3 times the normal p99 by far: the quiet key waits in the queue that the windows allow.
 A lower target for the heaviest key would also throttle the main pipeline whenever a second key is active, so it was not
-built. Not tried: per-key order in the disks' write queues and in Raft proposals.
+built. [Key isolation](key-isolation.md) continues this.
