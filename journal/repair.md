@@ -1,5 +1,7 @@
 # Finding and ordering repairs
 
+The scans and audit rates below were later replaced by [an index and digests](disk-index.md).
+
 ## Problem
 
 A shard of the fleet has about 40 million stripes, and one lost server of 240 touches 11/240 of them: 1.8 million.
