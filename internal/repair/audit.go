@@ -23,7 +23,8 @@ const (
 )
 
 // reopening is a disk that has been opened again, and so may have been rolled back. Its recent fragments are audited
-// at once, and again when the stripes that were staged on it before are committed or aborted. Its digests cover the rest.
+// at once, and again when the stripes that were staged on it before are committed or aborted.
+// Its digests cover the rest.
 type reopening struct {
 	openCount uint64
 	// firstUnixMs is the issue time from which the audits check the fragments.
