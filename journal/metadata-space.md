@@ -21,3 +21,12 @@ room for its output. So a small store needs twice its size in reserve, while a l
 With the default sizes, the reserve is 256 MiB, plus the memtables, plus twice the store up to 4 GiB, plus 2% of the store.
 
 Pebble compacts only in response to writes, which are being refused. A full server therefore compacts its groups in turn, in half of its time.
+
+## A full disk is a hung one for hours
+
+**Wrong guess:** that Raft already tolerated that. The first test filled one disk, or all three at the same moment.
+
+- With two of three disks full, a leader handed over to the third server, whose election needed a vote that nobody could sync. In 8 of 10
+  simulated schedules, 13 or 19 of 32 objects were unreadable. A transfer now needs a quorum that reports working disks. Those reports lag
+  by 1.5 s, so a leader whose own disk hangs also waits for a commit.
+- A hung follower kept a response for each retransmitted append, 20 a second in each group, without a limit.

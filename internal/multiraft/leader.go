@@ -34,6 +34,8 @@ type leadership struct {
 	// tickedIndex and announcedIndex are the dispatched index at the last tick and at the last heartbeat.
 	tickedIndex, announcedIndex uint64
 	noQuorumTicks               int
+	// progressTick is the last tick at which the dispatched index had advanced.
+	progressTick int64
 	// appendCommitIndex is the commit index that appends have carried since appendCommitTime.
 	appendCommitIndex uint64
 	appendCommitTime  time.Time
@@ -79,6 +81,9 @@ func (l *eventLoop) tickLeader(g *group, havePeersChanged bool) {
 	// index, and its responses reveal lost appends.
 	needsAnnouncement := leader.announcedIndex < g.dispatchedIndex && !g.mayFollowersLag()
 	needsHeartbeat := g.dispatchedIndex == leader.tickedIndex && (needsAnnouncement || g.dispatchedIndex < g.log.GetLastIndex())
+	if g.dispatchedIndex > leader.tickedIndex {
+		leader.progressTick = l.tickCount
+	}
 	leader.tickedIndex = g.dispatchedIndex
 	if havePeersChanged {
 		for _, replicaID := range g.configuration.replicaIDs {
@@ -134,13 +139,31 @@ func (l *eventLoop) updateHealth(g *group) bool {
 	return !slices.Equal(previous, g.leadership.healthyVoterIDs)
 }
 
-// refusesLeadership reports whether the log's disk hangs or HandOverAll is in effect.
-func (l *eventLoop) refusesLeadership() bool {
-	return l.isWriting && l.tickCount-l.writeStartTick > diskTimeoutTicks || l.tickCount < l.handOverEndTick
+func (l *eventLoop) isLogHung() bool {
+	return l.isWriting && (l.tickCount-l.writeStartTick > diskTimeoutTicks)
 }
 
-// listSuccessors returns the healthy, eligible voters whose hosts accept leadership.
+// refusesLeadership reports whether the log's disk hangs or HandOverAll is in effect.
+func (l *eventLoop) refusesLeadership() bool {
+	return l.isLogHung() || (l.tickCount < l.handOverEndTick)
+}
+
+// hasVotingQuorum reports whether a quorum is expected to sync its votes. Without one, a transfer would depose
+// a leader that can still serve reads, and elect no other.
+func (l *eventLoop) hasVotingQuorum(g *group) bool {
+	return g.configuration.hasQuorum(func(replicaID uint64) bool {
+		if replicaID == g.ReplicaID {
+			return !l.isLogHung()
+		}
+		return l.isReplicaLive(g, replicaID) && !l.peers[getNodeID(replicaID)].contact.refusesLeadership
+	})
+}
+
+// listSuccessors returns the healthy, eligible voters whose hosts accept leadership, if one of them can be elected.
 func (l *eventLoop) listSuccessors(g *group, isEligible func(replicaID uint64) bool) []uint64 {
+	if !l.hasVotingQuorum(g) {
+		return nil
+	}
 	return slices.DeleteFunc(l.listHealthyReplicas(g), func(replicaID uint64) bool {
 		return replicaID == g.ReplicaID || !slices.Contains(g.configuration.voters, replicaID) || !isEligible(replicaID) ||
 			l.peers[getNodeID(replicaID)].contact.refusesLeadership
@@ -155,6 +178,13 @@ func (l *eventLoop) transferLeadership(g *group, isEligible func(replicaID uint6
 	// The status also covers a step-down that the next Ready will report.
 	successors := l.listSuccessors(g, isEligible)
 	if len(successors) == 0 || g.node.BasicStatus().RaftState != raft.StateLeader {
+		return
+	}
+	if l.isLogHung() && (leader.progressTick < l.tickCount) {
+		// A peer reports a hung disk only after diskTimeoutTicks. A commit proves that a quorum still syncs.
+		if g.dispatchedIndex == g.log.GetLastIndex() {
+			l.step(g, &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &g.ReplicaID, Entries: []*raftpb.Entry{{}}})
+		}
 		return
 	}
 	leader.isTransferring, leader.transferTick = true, l.tickCount

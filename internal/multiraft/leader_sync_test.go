@@ -1,10 +1,12 @@
 package multiraft
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -95,5 +97,77 @@ func TestFormerLeaderAcknowledgesOnlySyncedEntries(t *testing.T) {
 		time.Sleep(syncDelay)
 		c.nodes[0].onOperation.Store(nil)
 		c.requireConvergence(1, 2, 3)
+	})
+}
+
+// hangLogWrites blocks the node's log writes until resume is called, or the test ends.
+func (c *testCluster) hangLogWrites(nodeID uint32) (resume func()) {
+	ctx, resume := context.WithCancel(c.t.Context())
+	c.nodes[nodeID-1].onOperation.Store(new(func(operation errorfs.Op) error { //nolint:unparam // The hook's type.
+		if isLogWrite(operation) {
+			<-ctx.Done()
+		}
+		return nil
+	}))
+	return resume
+}
+
+// Reads need no disk, but votes do. So a transfer without a quorum of working disks would leave no leader.
+func TestLeaderStaysWhileMostDisksHang(t *testing.T) {
+	for name, test := range map[string]struct {
+		voterCount int
+		// The disks of lateNodeIDs hang just before node 1 would hand over, and have no pending write.
+		earlyNodeIDs, lateNodeIDs []uint32
+	}{
+		"leader and follower":       {3, []uint32{1, 2}, nil},
+		"leader, then one follower": {3, []uint32{1}, []uint32{2}},
+		"leader, then followers":    {3, []uint32{1}, []uint32{2, 3}},
+		"three followers":           {5, []uint32{2, 3, 4}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, test.voterCount, test.voterCount, 4)
+				c.moveLeaders(1)
+				c.commitEntries(1, 10)
+				leader := c.getHost(1)
+				for _, nodeID := range test.earlyNodeIDs {
+					c.hangLogWrites(nodeID)
+				}
+				leader.Propose(0, []byte("entry"), func(any, error) {})
+				time.Sleep((diskTimeoutTicks - 2) * tickInterval)
+				for _, nodeID := range test.lateNodeIDs {
+					c.hangLogWrites(nodeID)
+				}
+				time.Sleep(time.Second)
+				leader.TransferLeadership(1, uint32(test.voterCount))
+				time.Sleep(5 * time.Second)
+				for groupID := range c.groupCount {
+					require.NoError(t, c.read(leader, groupID))
+				}
+			})
+		})
+	}
+}
+
+func TestHungFollowerHoldsBoundedResponses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3, 3, 16)
+		c.moveLeaders(1)
+		c.commitEntries(1, 10)
+		resume := c.hangLogWrites(2)
+		c.hangLogWrites(3)
+		for groupID := range c.groupCount {
+			c.getHost(1).Propose(groupID, []byte("entry"), func(any, error) {})
+		}
+		time.Sleep(30 * time.Second)
+		follower := c.getHost(2)
+		var waiterCount int
+		require.NoError(t, follower.runInLoop(func() error {
+			waiterCount = len(follower.loop.writingWaiters) + len(follower.loop.unsealedWaiters)
+			return nil
+		}))
+		require.Less(t, waiterCount, maxSyncWaiterCount+10*int(c.groupCount))
+		resume()
+		c.requireConvergence(1, 2)
 	})
 }

@@ -241,7 +241,11 @@ func (l *eventLoop) routeMessage(g *group, message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgStorageApply:
 	case raftpb.MsgStorageAppend:
-		l.routeAppendResponses(g, message.Responses)
+		// While the disk hangs, each retransmission adds a waiter but no record. Raft tolerates the loss of those.
+		hasRecords := (len(message.Entries) > 0) || (message.Term != nil)
+		if hasRecords || (len(l.writingWaiters)+len(l.unsealedWaiters) < maxSyncWaiterCount) {
+			l.routeAppendResponses(g, message.Responses)
+		}
 	case raftpb.MsgVote:
 		// A candidate that won before its term was durable could lead that term twice.
 		l.runAfterSync(g.log.RequiredCount(), syncWaiter{group: g, node: g.node, messages: []*raftpb.Message{message}})

@@ -48,6 +48,7 @@ const (
 	maxUnsealedBytes        = 64 << 20
 	maxCachedEntryBytes     = 64 << 20
 	maxUnappliedEntryCount  = 1 << 16
+	maxSyncWaiterCount      = 1 << 12
 )
 
 // Transport connects a host to its peers.

@@ -124,3 +124,23 @@ func TestMetadataDisksWithoutAnyFreeSpaceFailNoRead(t *testing.T) {
 		})
 	}
 }
+
+func TestMetadataDisksThatFillInTurnFailNoRead(t *testing.T) {
+	for _, interval := range []time.Duration{time.Second, time.Minute} {
+		t.Run(interval.String(), func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) {
+				f.putObjects()
+				for _, node := range f.listMetadataNodes() {
+					f.setFreeBytes(-1<<20, node)
+					time.Sleep(interval)
+					f.requireContents()
+				}
+				require.Error(t, f.putUntilError())
+				f.requireContents()
+				page, err := f.store.ListPage(t.Context(), bucketName, client.ListOptions{})
+				require.NoError(t, err)
+				require.Len(t, page.Entries, len(f.contents))
+			})
+		})
+	}
+}
