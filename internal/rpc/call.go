@@ -103,6 +103,8 @@ type Call struct {
 	share  uint16
 	method protocol.Method
 	ticket admission.Ticket
+	// payloadBytes is the size of the request's payload, also after TakePayload.
+	payloadBytes int
 }
 
 func (c *Call) decodeRequest(request Message, encoded []byte) error {
@@ -172,7 +174,7 @@ func (c *Call) answer(kind frameKind, message Message, payload *buffer.Buffer) {
 	if c.isAnswered.Swap(true) {
 		panic(fmt.Sprintf("rpc: call %d was answered twice", c.id))
 	}
-	c.ticket.EndRequest(isServed(message), len(c.payload.GetBytes()))
+	c.ticket.EndRequest(isServed(message), c.payloadBytes)
 	if c.isOneWay {
 		payload.Release()
 		c.reply.release()

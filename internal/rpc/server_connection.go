@@ -260,6 +260,7 @@ func (c *serverConnection) finishRequest() (err error) {
 		return err
 	}
 	call.payload = payload
+	call.payloadBytes = len(payload.GetBytes())
 	if !c.isCorked {
 		c.isCorked = true
 		c.sender.cork()
