@@ -58,23 +58,28 @@ func (s *Server) copyFragments(
 	if err != nil {
 		return nil, err
 	}
-	response := &protocol.CopyFragmentsResponse{IsStaged: make([]bool, len(request.Copies))}
-	err = s.copies.RunRequest(ctx, call, func(*admission.Slot) error {
-		var fragments []segment.Fragment
-		for index, copied := range request.Copies {
-			fragment, data := s.readSource(ctx, copied)
-			if data != nil {
-				defer data.Release()
-				fragments = append(fragments, fragment)
-				response.IsStaged[index] = true
-			}
-		}
-		return target.writeInBackground(ctx, fragments)
+	var response rpc.Message
+	err = s.copies.RunRequest(ctx, call, func(*admission.Slot) (err error) {
+		response, err = runAtGate(&target.writeGate, func() (rpc.Message, error) {
+			return s.stageCopies(ctx, target, request.Copies)
+		})
+		return err
 	})
-	if err != nil {
-		return nil, err
+	return response, err
+}
+
+func (s *Server) stageCopies(ctx context.Context, target *disk, copies []*protocol.FragmentCopy) (rpc.Message, error) {
+	response := &protocol.CopyFragmentsResponse{IsStaged: make([]bool, len(copies))}
+	var fragments []segment.Fragment
+	for index, copied := range copies {
+		fragment, data := s.readSource(ctx, copied)
+		if data != nil {
+			defer data.Release()
+			fragments = append(fragments, fragment)
+			response.IsStaged[index] = true
+		}
 	}
-	return response, nil
+	return response, target.writeInBackground(ctx, fragments)
 }
 
 // readSource returns a copy that matches the stripe's checksum, and its buffer, which is nil if the stripe is
@@ -85,7 +90,10 @@ func (s *Server) readSource(ctx context.Context, copied *protocol.FragmentCopy) 
 	source := s.findLocalDisk(stripe.DiskIds[index])
 	if source != nil {
 		blocks := segment.BlockRange{Count: uint32(checksum.CountBlocks(stripe.FragmentSize()))}
-		_, data, err := source.store.Read(stripe.FragmentID(index), blocks)
+		data, err := runAtGate(&source.readGate, func() (*buffer.Buffer, error) {
+			_, data, err := source.store.Read(stripe.FragmentID(index), blocks)
+			return data, err
+		})
 		fragment := newReplacement(stripe, copied.AttemptId, index, data.GetBytes())
 		if err == nil && checksum.HashTable(fragment.ChecksumTable) == stripe.Checksums[index] {
 			return fragment, data

@@ -126,6 +126,28 @@ func (g *gate) admitCall(call *rpc.Call) (claimAnswer func() bool) {
 	return context.AfterFunc(ctx, failCall)
 }
 
+// runAtGate returns the result of action, or the gate's error once it is closed. action then keeps running.
+// It is for a caller that holds a resource which other disks need.
+func runAtGate[Result any](g *gate, action func() (Result, error)) (Result, error) {
+	ctx := g.getContext()
+	var result, zero Result
+	if ctx.Err() != nil {
+		return zero, context.Cause(ctx)
+	}
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = action()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return zero, context.Cause(ctx)
+	}
+}
+
 // handleOnDisk is rpc.Handle for a method that uses the disk in its request. If that disk hangs, the call is
 // answered and ctx is cancelled while handle is still running.
 func handleOnDisk[Request any, Pointer interface {
