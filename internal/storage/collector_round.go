@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -105,6 +106,11 @@ func (r *round) recheckFragments(ctx context.Context, ids []protocol.FragmentID)
 func (r *round) applyVerdicts(ctx context.Context, ids []protocol.FragmentID) (verdictMap, error) {
 	askedAt := r.store.GetUptime()
 	verdicts := r.askShards(ctx, ids)
+	// A store that has a new ID takes new fragments, which a leader with a stale map declares dead under the old one.
+	currentDiskID := r.disk.findRecord(r.disk.options.Router.View()).GetId()
+	if currentDiskID != r.diskID {
+		return nil, fmt.Errorf("the disk's ID has changed from %d to %d", r.diskID, currentDiskID)
+	}
 	for batch := range slices.Chunk(verdicts.selectIDs(ids, protocol.Verdict_VERDICT_DEAD), protocol.MaxBatchFragments) {
 		err := r.store.Delete(batch)
 		if err != nil {

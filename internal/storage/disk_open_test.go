@@ -127,3 +127,25 @@ func TestDrainedDiskIsClosed(t *testing.T) {
 		c.inspect(func() { require.Len(t, c.diskReports, 1) })
 	})
 }
+
+// The shard's leader has a stale map, in which the store still has its previous disk ID.
+func TestCollectorIgnoresVerdictsForPreviousDiskID(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *testCluster) {
+		n := c.startNode("storage", 1)
+		c.inspect(func() {
+			previous := c.clusterMap.Disks[0]
+			renumbered := previous.CloneVT()
+			renumbered.Id = 2
+			previous.State = protocol.State_STATE_REMOVED
+			previous.StoreId = 0
+			c.emptyDiskID = previous.Id
+			c.clusterMap.Disks = append(c.clusterMap.Disks, renumbered)
+			c.publishMapLocked()
+		})
+		time.Sleep(time.Second)
+		committed := n.write(2, 0, 100)
+		c.setVerdict(protocol.Verdict_VERDICT_KEEP, committed)
+		time.Sleep(verdictDelay)
+		n.requirePresent(committed)
+	})
+}

@@ -53,6 +53,8 @@ type testCluster struct {
 	reportedIDs    []protocol.FragmentID
 	digestRequests []*protocol.CompareDigestsRequest
 	diskReports    map[uint32]*protocol.DiskReport
+	// No stripe refers to emptyDiskID, so every verdict for that disk is DEAD.
+	emptyDiskID uint32
 }
 
 func runWithCluster(t *testing.T, test func(t *testing.T, c *testCluster)) {
@@ -148,7 +150,11 @@ func (c *testCluster) startMetadataServer(address string) {
 		response := &protocol.GetVerdictsResponse{}
 		for _, id := range ids {
 			c.questionCounts[id]++
-			response.Verdicts = append(response.Verdicts, byte(c.verdicts[id.AttemptID()]))
+			verdict := c.verdicts[id.AttemptID()]
+			if request.DiskId == c.emptyDiskID {
+				verdict = protocol.Verdict_VERDICT_DEAD
+			}
+			response.Verdicts = append(response.Verdicts, byte(verdict))
 		}
 		return response
 	})
