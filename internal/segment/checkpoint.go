@@ -132,9 +132,13 @@ func (x *index) beginCheckpoint() checkpoint {
 
 // writeCheckpoint makes a checkpoint durable.
 func (x *index) writeCheckpoint(frozen checkpoint) error {
-	var err error
-	frozen.unconfirmed, err = x.omitRedundantDeletions(frozen.unconfirmed)
 	store := x.database.store
+	// Pebble's file names do not identify the store, so it would overwrite those of another disk at the same path.
+	err := store.CheckDirectory()
+	if err != nil {
+		return err
+	}
+	frozen.unconfirmed, err = x.omitRedundantDeletions(frozen.unconfirmed)
 	if err == nil && store.isIndexExternal() {
 		err = x.database.mutateStore(func() error {
 			return store.writeIndexLink(store.indexPath, frozen.previousID, frozen.state.CheckpointID)

@@ -222,5 +222,10 @@ func (s *Store) createFile(directory string, number uint32) (filesystem.DataFile
 	if err := filesystem.SyncDirectory(s.options.FS, s.joinPath(directory)); err != nil {
 		return nil, errors.Join(s.fail(err), file.Close())
 	}
+	err = s.CheckDirectory()
+	if err != nil {
+		// The file may be in the directory of another store, which would then refuse to open.
+		return nil, errors.Join(err, file.Close(), s.options.FS.Remove(s.getFilePath(directory, number)))
+	}
 	return file, nil
 }

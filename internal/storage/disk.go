@@ -108,8 +108,8 @@ func (d *disk) runUntilFailure(ctx context.Context) (failure, closeErr error) {
 func (d *disk) runProbes(ctx context.Context) {
 	var previousSyncCount uint64
 	for async.Sleep(ctx, probeInterval) == nil {
-		d.store.CheckDirectory()
-		if d.store.Err() != nil {
+		err := d.store.CheckDirectory()
+		if err != nil {
 			return
 		}
 		if isDrained(d.findRecord(d.options.Router.View())) {

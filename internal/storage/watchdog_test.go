@@ -125,7 +125,8 @@ func TestHangAnswersPendingReadsAndBoundsBlockedCalls(t *testing.T) {
 			time.Sleep(10 * time.Second)
 		}
 		c.requireOffline(1, "hung: a read")
-		require.LessOrEqual(t, hung.blockedCount.Load(), int64(maxActiveReadCount+1), "the reads and the probe")
+		require.LessOrEqual(t, hung.blockedCount.Load(), int64(maxActiveReadCount+2),
+			"the reads, and the directory checks of the probe and of a checkpoint")
 		hung.release()
 		time.Sleep(4 * time.Second)
 		n.requirePresent(stored)
