@@ -148,6 +148,25 @@ func (l *indexLink) checkCheckpoint(checkpointID uint64) error {
 	return nil
 }
 
+// checkSkippedSegments refuses an external index if one of segmentIDs lies between its last fragment and its position.
+// v0.1.0 ignores the link, so it may have written that segment, which recovery would unlink as an empty one.
+func (s *Store) checkSkippedSegments(segmentIDs []uint32) error {
+	state := &s.index.state
+	if !s.isIndexExternal() || state.IsRebuilding {
+		return nil
+	}
+	coveredCount, hasCurrentSegment := slices.BinarySearch(segmentIDs, state.Position.getSegmentID())
+	if (coveredCount == 0) || (hasCurrentSegment && (s.index.getUsage(segmentIDs[coveredCount]).fragmentCount > 0)) {
+		return nil
+	}
+	lastID := segmentIDs[coveredCount-1]
+	if s.index.getUsage(lastID).fragmentCount > 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: %s is at segment %d, but has no fragment of segment %d",
+		ErrIndexCorrupt, s.indexPath, state.Position.getSegmentID(), lastID)
+}
+
 func (s *Store) writeIndexLink(directory string, checkpointIDs ...uint64) error {
 	contents, err := json.Marshal(indexLink{Version: indexLinkVersion, Directory: directory, CheckpointIDs: checkpointIDs})
 	if err != nil {

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"errors"
 	"io/fs"
 	"math/rand/v2"
 	"strings"
@@ -136,6 +137,55 @@ func TestFailedIndexDeviceCostsOnlyARebuild(t *testing.T) {
 			requireExactly(t, store, fragments[1:]...)
 			_, err := memory.Stat(store.joinPath(indexDirectory))
 			require.ErrorIs(t, err, fs.ErrNotExist)
+		})
+	}
+}
+
+// v0.1.0 ignores the link, and its rebuild can reuse a segment number below the external index's position.
+func TestExternalIndexThatSkipsASegmentIsRebuilt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const linkPath = testDirectory + "/" + indexLinkName
+		memory := filesystem.NewMemory()
+		fragments := newFragments(2, 1000)
+		writeAndClose(t, memory, flashDirectory, fragments[0])
+		for range 2 {
+			writeAndClose(t, memory, flashDirectory)
+		}
+		require.NoError(t, memory.Rename(linkPath, "/ignored"))
+		writeAndClose(t, memory, "", fragments[1])
+		require.NoError(t, memory.Rename("/ignored", linkPath))
+		require.NoError(t, memory.RemoveAll(testDirectory+"/"+indexDirectory))
+
+		store := openWithIndexParent(t, memory, flashDirectory)
+		defer store.Close()
+		requireExactly(t, store, fragments...)
+	})
+}
+
+func TestCopyOfAStoreDoesNotShareItsExternalIndex(t *testing.T) {
+	for _, isOriginalOpen := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			memory := filesystem.NewMemory()
+			fragments := newFragments(3, 1000)
+			writeAndClose(t, memory, flashDirectory, fragments[0])
+			original := openWithIndexParent(t, memory, flashDirectory)
+			if !isOriginalOpen {
+				require.NoError(t, original.Close())
+			}
+			options := original.options
+			options.Directory = "/copy"
+			_, err := vfs.Clone(memory, memory, testDirectory, options.Directory)
+			require.NoError(t, err)
+			copied, err := Open(options)
+			require.NoError(t, err)
+			writeEach(t, copied, fragments[1])
+			requireExactly(t, copied, fragments[:2]...)
+			require.NoError(t, errors.Join(copied.Close(), original.Close()))
+
+			original = openWithIndexParent(t, memory, flashDirectory)
+			defer original.Close()
+			writeEach(t, original, fragments[2])
+			requireExactly(t, original, fragments[0], fragments[2])
 		})
 	}
 }

@@ -26,6 +26,10 @@ func (m *maintainer) recoverStore() error {
 	if err != nil {
 		return err
 	}
+	err = s.checkSkippedSegments(segmentIDs)
+	if err != nil {
+		return err
+	}
 	removedLogNumber := s.readRemovedLogNumber()
 	if !x.state.IsRebuilding && x.state.LogNumber < removedLogNumber {
 		return fmt.Errorf("%w: it ends at delete log %d, but log %d has been removed", ErrIndexCorrupt, x.state.LogNumber, removedLogNumber)

@@ -104,6 +104,29 @@ func TestScrubReplacesDamagedSummaries(t *testing.T) {
 	})
 }
 
+// v0.1.0 leaves the summary of a segment that it unlinks, and can reuse the segment's number after a rebuild.
+func TestSummariesAreDiscardedAfterDowngrade(t *testing.T) {
+	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		fragments := newFragments(2, 1000)
+		writeEach(t, store, fragments[0])
+		require.NoError(t, errors.Join(store.Close(), store.discardIndex()))
+		summaryPath := store.getFilePath(summariesDirectory, 1)
+		staleSummary, err := filesystem.ReadFile(memory, summaryPath)
+		require.NoError(t, err)
+		require.NoError(t, memory.Remove(store.getFilePath(segmentsDirectory, 1)))
+		downgraded := openTestStore(t, memory)
+		writeEach(t, downgraded, fragments[1])
+		closeWithIndexVersion(t, downgraded, 0)
+		require.NoError(t, filesystem.ReplaceFile(memory, summaryPath, staleSummary))
+
+		upgraded := openTestStore(t, memory)
+		require.NoError(t, errors.Join(upgraded.Close(), upgraded.discardIndex()))
+		rebuilt := openTestStore(t, memory)
+		defer rebuilt.Close()
+		requireExactly(t, rebuilt, fragments[1])
+	})
+}
+
 func TestLaterSummaryVersionIsRefused(t *testing.T) {
 	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
 		writeEach(t, store, newFragment(1, 100))

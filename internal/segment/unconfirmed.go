@@ -158,6 +158,14 @@ func (x *index) upgradeVersion() error {
 	if x.state.Version == indexVersion {
 		return nil
 	}
+	isNew := x.state.Position == 0
+	if !isNew {
+		// v0.1.0 may have reused the number of a segment that has a summary.
+		err := x.database.store.removeStaleSummaries(nil)
+		if err != nil {
+			return err
+		}
+	}
 	// After a downgrade, the table has rows that the earlier release did not maintain.
 	err := visitRows(x.scanUnconfirmed, func(stale indexRow[Uptime]) error {
 		return x.setUpgradedRow(stale.id, 0)
