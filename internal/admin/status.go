@@ -72,6 +72,9 @@ type Capacity struct {
 	MissingFailureDomainCount int `json:"missing_failure_domain_count"`
 	// FullDiskCount counts the online disks without room for a fragment of the largest size.
 	FullDiskCount int `json:"full_disk_count"`
+	// These two are the parts of TotalBytes and FreeBytes that are on flash.
+	FlashTotalBytes uint64 `json:"flash_total_bytes"`
+	FlashFreeBytes  uint64 `json:"flash_free_bytes"`
 }
 
 // Repair is the progress of rebuilds and drains. A shard's counters restart when its leader changes.
@@ -145,6 +148,7 @@ func (n NodeStatus) DescribeClockSkew() string {
 type DiskStatus struct {
 	ID            uint32 `json:"id"`
 	Path          string `json:"path"`
+	Class         string `json:"class,omitempty"`
 	State         string `json:"state"`
 	IsOffline     bool   `json:"is_offline"`
 	CapacityBytes uint64 `json:"capacity_bytes"`
@@ -295,6 +299,7 @@ func (s *Status) addDisk(disk *protocol.Disk, report *protocol.DiskReport) DiskS
 	status := DiskStatus{
 		ID: disk.Id, Path: disk.Path, State: formatEnum(disk.State.String()), IsOffline: disk.IsOffline || report.GetIsOffline(),
 		CapacityBytes: disk.CapacityBytes, FreeBytes: disk.FreeBytes, StoredBytes: disk.StoredBytes, FragmentCount: report.GetFragmentCount(),
+		Class: disk.Class.FormatName(),
 	}
 	status.OfflineReason = report.GetOfflineReason()
 	if report != nil && !report.IsOffline {
@@ -319,6 +324,10 @@ func (s *Status) addDisk(disk *protocol.Disk, report *protocol.DiskReport) DiskS
 		}
 		s.Capacity.TotalBytes += status.CapacityBytes
 		s.Capacity.FreeBytes += status.FreeBytes
+		if disk.Class == protocol.DiskClass_DISK_CLASS_FLASH {
+			s.Capacity.FlashTotalBytes += status.CapacityBytes
+			s.Capacity.FlashFreeBytes += status.FreeBytes
+		}
 		s.Capacity.StoredBytes += status.StoredBytes
 		s.Capacity.MaxDiskUsedRatio = max(s.Capacity.MaxDiskUsedRatio, ComputeUsedRatio(status.CapacityBytes, status.FreeBytes))
 	case protocol.State_STATE_LOST:

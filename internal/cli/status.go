@@ -85,6 +85,10 @@ func formatStatus(status *admin.Status) string {
 	capacity, repair, reclamation := status.Capacity, status.Repair, status.Reclamation
 	fmt.Fprintf(&text, "\nobjects:      %d, %s\n", status.ObjectCount, humanize.IBytes(status.ObjectBytes))
 	fmt.Fprintf(&text, "capacity:     %s stored, %s free\n", humanize.IBytes(capacity.StoredBytes), humanize.IBytes(capacity.FreeBytes))
+	if capacity.FlashTotalBytes > 0 && capacity.FlashTotalBytes < capacity.TotalBytes {
+		fmt.Fprintf(&text, "              flash has %s of %s free\n",
+			humanize.IBytes(capacity.FlashFreeBytes), humanize.IBytes(capacity.FlashTotalBytes))
+	}
 	if refusal := status.DescribePutRefusal(); refusal != "" {
 		fmt.Fprintf(&text, "              %s\n", refusal)
 	}
@@ -149,6 +153,9 @@ func formatDisk(disk admin.DiskStatus) string {
 		return fmt.Sprintf("disk at %s %s", quoteText(disk.Path), disk.State)
 	}
 	description := fmt.Sprintf("disk %d: %s", disk.ID, humanize.IBytes(disk.StoredBytes))
+	if disk.Class != "" && disk.Class != "unknown" {
+		description += " (" + disk.Class + ")"
+	}
 	if disk.IsOffline || disk.State != "active" {
 		description += " at " + quoteText(disk.Path)
 	}

@@ -67,6 +67,8 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		{"draining_disks", "Disks that are being emptied for removal.", float64(status.Repair.DrainingDiskCount)},
 		{"capacity_bytes", "Capacity of the active disks.", float64(status.Capacity.TotalBytes)},
 		{"free_bytes", "Free space of the active disks.", float64(status.Capacity.FreeBytes)},
+		{"flash_capacity_bytes", "Capacity of the active flash disks.", float64(status.Capacity.FlashTotalBytes)},
+		{"flash_free_bytes", "Free space of the active flash disks.", float64(status.Capacity.FlashFreeBytes)},
 		{"max_disk_used_ratio", "Used share of the fullest active disk.", status.Capacity.MaxDiskUsedRatio},
 		{"max_metadata_disk_used_ratio", "Used share of the fullest metadata disk, with its reserve.",
 			status.ComputeMaxMetadataUsedRatio()},

@@ -101,6 +101,10 @@ func TestFragmentsUseTheClassOfTheirSizeAndSpillOver(t *testing.T) {
 	var servers tieredServers
 	runWithCluster(t, servers.configureCluster, func(t *testing.T, f *fixture) {
 		f.requireClass("object-39", placement.Flash)
+		status, err := f.GetStatus()
+		require.NoError(t, err)
+		require.EqualValues(t, 8*flashBytes, status.Capacity.FlashTotalBytes)
+		require.Equal(t, "flash", status.Nodes[len(status.Nodes)-1].Disks[0].Class)
 		// The map shows the full disks only after the put.
 		servers.isFull[placement.HardDisk].Store(true)
 		startedAt := time.Now()
