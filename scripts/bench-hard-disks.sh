@@ -15,7 +15,7 @@ moved)
 	arguments=(--workload peak-cold --keys 20000 --mix get=1 --warmup 60s --schedule "20s:300,20s:1560,20s:3120")
 	;;
 large)
-	flags=(--servers 11 --data-fragments 8 --hard-disks 1 --flash-size 256MiB --stage-timeout 10s)
+	flags=(--servers 11 --data-fragments 8 --hard-disks 1 --flash-size 256MiB --stage-timeout 10s --evict 1s)
 	arguments=(--workload large --concurrency 16 --keys 144 --warmup 10s --duration 30s)
 	;;
 fio)

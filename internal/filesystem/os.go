@@ -52,6 +52,13 @@ func openOSFile(name string, flags int) (DataFile, error) {
 }
 
 func (f *osFile) ReadCachedAt(data []byte, offset int64) bool {
+	// On a miss, RWF_NOWAIT starts the read in recent kernels, and for that it waits for a hole that is being punched.
+	if f.cachedReadFlags != 0 {
+		isCached, isKnown := f.queryCache(offset, int64(len(data)))
+		if isKnown && !isCached {
+			return false
+		}
+	}
 	vector := unix.Iovec{Base: unsafe.SliceData(data)}
 	vector.SetLen(len(data))
 	// The call does not block, so it bypasses the scheduler's system call accounting.
@@ -59,6 +66,15 @@ func (f *osFile) ReadCachedAt(data []byte, offset int64) bool {
 	count, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, uintptr(f.descriptor), uintptr(unsafe.Pointer(&vector)), 1,
 		uintptr(offset), uintptr(offset>>32), f.cachedReadFlags)
 	return errno == 0 && int(count) == len(data)
+}
+
+// queryCache reports whether every page of a range is in the page cache. That is unknown before Linux 6.5.
+func (f *osFile) queryCache(offset, length int64) (isCached, isKnown bool) {
+	queried := unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}
+	var status unix.Cachestat_t
+	_, _, errno := unix.RawSyscall6(unix.SYS_CACHESTAT, uintptr(f.descriptor),
+		uintptr(unsafe.Pointer(&queried)), uintptr(unsafe.Pointer(&status)), 0, 0, 0)
+	return int64(status.Cache)*int64(os.Getpagesize()) >= length, errno == 0
 }
 
 func (f *osFile) GetDescriptor() int { return f.descriptor }
@@ -78,8 +94,8 @@ func (f *osFile) StartReadAhead(offset, length int64) {
 
 func (f *osFile) Prefetch(offset, length int64) error {
 	end := offset + length
-	var status unix.Cachestat_t
-	if unix.Cachestat(uint(f.descriptor), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &status, 0) == nil && int64(status.Cache)*int64(os.Getpagesize()) >= length {
+	isCached, _ := f.queryCache(offset, length)
+	if isCached {
 		return nil
 	}
 	nullDescriptor, err := openNullDevice()

@@ -93,7 +93,9 @@ func (m *maintainer) reclaimDueGarbage() error {
 		// The credit lets a pass punch several segments before the duty limit applies.
 		if m.store.isHardDisk() || m.punchDebtEnd.Sub(start) > reclaimDelay {
 			isLarge := pending.totalBytes >= largeGarbageBytes*uint64(len(pending.locations))
-			if !isLarge && totalBytes <= limitBytes && start.Sub(pending.createdAt) < maxGarbageAge {
+			// On a hard disk, large holes would fragment the segments that reuse their space.
+			isUrgent := isLarge && !m.store.isHardDisk()
+			if !isUrgent && totalBytes <= limitBytes && start.Sub(pending.createdAt) < maxGarbageAge {
 				continue
 			}
 			// A copy would cost a hard disk one seek per fragment.

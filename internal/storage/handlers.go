@@ -111,7 +111,7 @@ func (s *Server) readFragment(call *rpc.Call, request *protocol.ReadFragmentRequ
 		go d.readFromDevice(call, key, response, d.hardDiskLimiter)
 		return
 	}
-	// Even a read that does not wait queues I/O, and the queue of a hung device fills up.
+	// Even a read that does not wait may queue I/O, and the queue of a hung device fills up.
 	if (blocks.Count <= maxInlineBlockCount) && (d.readGate.getError() == nil) {
 		if table, data := d.store.ReadCached(id, blocks); data != nil {
 			response.ChecksumTable = table

@@ -54,7 +54,7 @@ func main() {
 	pflag.Var(&e.flashSize, "flash-size", "size of a server's flash, or 0")
 	pflag.Var(&e.flashBallast, "flash-ballast", "space that an empty file occupies on each flash disk")
 	pflag.BoolVar(&e.hasNoFlashClass, "no-flash-class", false, "declare the flash to be a hard disk")
-	pflag.DurationVar(&e.evictionInterval, "evict", time.Second, "interval of page cache evictions, or 0")
+	pflag.DurationVar(&e.evictionInterval, "evict", 2*time.Second, "interval of page cache evictions, or 0")
 	pflag.BoolVar(&e.runsFio, "fio", false, "pass the arguments to fio, which runs on one hard disk")
 	pflag.Usage = func() {
 		fmt.Fprintf(os.Stderr, "Usage: harddisks [FLAG...] -- BENCH_FLAG...\n%s", pflag.CommandLine.FlagUsages())
