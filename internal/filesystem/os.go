@@ -14,6 +14,9 @@ import (
 // maxVectorLength is Linux's IOV_MAX.
 const maxVectorLength = 1024
 
+// A write above writebackBytes, which only a hard disk receives, is split so that the device works during the copy.
+const writebackBytes = 5 << 20
+
 // NewOS returns the operating system's file system. It requires Linux.
 func NewOS() FS { return osFS{vfs.Default} }
 
@@ -117,6 +120,7 @@ func (f *osFile) Prefetch(offset, length int64) error {
 }
 
 func (f *osFile) WriteVectorAt(buffers [][]byte, offset int64) error {
+	isSplit := false
 	for count := 0; ; offset += int64(count) {
 		for len(buffers) > 0 && count >= len(buffers[0]) {
 			count -= len(buffers[0])
@@ -126,8 +130,15 @@ func (f *osFile) WriteVectorAt(buffers [][]byte, offset int64) error {
 			return nil
 		}
 		buffers[0] = buffers[0][count:]
+		if isSplit {
+			// Without a wait flag, this leaves any error to SyncData.
+			_ = unix.SyncFileRange(f.descriptor, 0, offset, unix.SYNC_FILE_RANGE_WRITE)
+		}
+		vector := buffers[:min(len(buffers), maxVectorLength)]
+		bufferCount := countBuffersWithin(vector, writebackBytes)
+		isSplit = bufferCount < len(vector)
 		err := f.retry("pwritev", func() (err error) {
-			count, err = unix.Pwritev(f.descriptor, buffers[:min(len(buffers), maxVectorLength)], offset)
+			count, err = unix.Pwritev(f.descriptor, vector[:bufferCount], offset)
 			return err
 		})
 		if err != nil {
@@ -137,6 +148,17 @@ func (f *osFile) WriteVectorAt(buffers [][]byte, offset int64) error {
 			return io.ErrShortWrite
 		}
 	}
+}
+
+// countBuffersWithin returns how many leading buffers have at most limitBytes together, but at least 1.
+func countBuffersWithin(buffers [][]byte, limitBytes int) int {
+	for index, buffer := range buffers {
+		limitBytes -= len(buffer)
+		if limitBytes < 0 {
+			return max(index, 1)
+		}
+	}
+	return len(buffers)
 }
 
 func (f *osFile) SyncData() error {
