@@ -116,6 +116,13 @@ groups:
         annotations:
           summary: "The fullest disk is {{ $value | humanizePercentage }} used."
           description: "A full disk refuses new fragments. Add capacity, or free the space that other programs use on it."
+      - alert: CpstoreFlashNearlyFull
+        expr: max(cpstore_cluster_flash_free_bytes) < 0.1 * max(cpstore_cluster_flash_capacity_bytes)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Flash is over 90% used."
+          description: "At 95%, small objects go to hard disks. Check that those have space, or add flash."
       - alert: CpstoreMetadataDiskNearlyFull
         expr: max(cpstore_cluster_max_metadata_disk_used_ratio) > 0.8
         for: 15m

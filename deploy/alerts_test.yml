@@ -18,6 +18,8 @@ tests:
       - {series: 'cpstore_cluster_free_bytes{instance="metadata-1"}', values: 20x90}
       - {series: 'cpstore_cluster_capacity_bytes{instance="metadata-1"}', values: 100x90}
       - {series: 'cpstore_cluster_max_disk_used_ratio{instance="metadata-1"}', values: 0.9x90}
+      - {series: 'cpstore_cluster_flash_free_bytes{instance="metadata-1"}', values: 0x90}
+      - {series: 'cpstore_cluster_flash_capacity_bytes{instance="metadata-1"}', values: 0x90}
       - {series: 'cpstore_cluster_max_metadata_disk_used_ratio{instance="metadata-1"}', values: 0.7x90}
       - {series: 'cpstore_cluster_oldest_unconfirmed_fragment_age_seconds{instance="metadata-1"}', values: 330x90}
       - {series: 'cpstore_cluster_queued_deletes{instance="metadata-1"}', values: 5000x90}
@@ -90,6 +92,8 @@ tests:
       - {series: 'cpstore_cluster_free_bytes{instance="metadata-1"}', values: 10x90}
       - {series: 'cpstore_cluster_capacity_bytes{instance="metadata-1"}', values: 100x90}
       - {series: 'cpstore_cluster_max_disk_used_ratio{instance="metadata-1"}', values: 0.97x90}
+      - {series: 'cpstore_cluster_flash_free_bytes{instance="metadata-1"}', values: 4x90}
+      - {series: 'cpstore_cluster_flash_capacity_bytes{instance="metadata-1"}', values: 50x90}
       - {series: 'cpstore_cluster_max_metadata_disk_used_ratio{instance="metadata-1"}', values: 1x90}
       - {series: 'cpstore_cluster_queued_deletes{instance="metadata-1"}', values: 200000+1000x90}
     promql_expr_test:
@@ -123,6 +127,7 @@ tests:
           - {labels: '{alertname="CpstoreMetadataServerSlow"}', value: 1}
           - {labels: '{alertname="CpstoreCapacityLow"}', value: 1}
           - {labels: '{alertname="CpstoreDiskNearlyFull"}', value: 1}
+          - {labels: '{alertname="CpstoreFlashNearlyFull"}', value: 1}
           - {labels: '{alertname="CpstoreMetadataDiskNearlyFull"}', value: 1}
           - {labels: '{alertname="CpstoreRepairStalled"}', value: 1}
           - {labels: '{alertname="CpstoreRecoveryUnconfirmed"}', value: 1}
