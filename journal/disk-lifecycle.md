@@ -52,3 +52,12 @@ Pebble's `vfs.Default.Lock` creates its file under a process-wide mutex. One dis
 blocked the opening and closing of every other. `filesystem` now has its own lock.
 
 A thread in an uninterruptible call keeps its process from exiting. The server closes everything else, and can do no more.
+
+## Found in review
+
+| Fault | Fix |
+|---|---|
+| A collector's round kept a returned store's previous disk ID. A leader with a stale map then declared its new fragments dead. | The ID is compared again after the verdicts arrive. |
+| For up to a second after a swap, a store acknowledged writes from the other disk's directory, and overwrote its index. The harness swaps in only empty directories. | `FORMAT` is checked for each new file and checkpoint. A check within Pebble's calls would cover compactions too, but would block them on a hung disk. |
+| Eight copies from or to a hung disk held all of a server's slots. | A hang releases the slot, and a hung source is read from other servers. |
+| v0.1.0 ignores summaries and the link to an external index, and its rebuild reuses segment numbers. | Its index version discards the summaries, and a skipped segment discards the external index. |

@@ -52,6 +52,9 @@ With the table of unconfirmed fragments, 2,000 fragments took 1,659 reads after 
 term remained above 262,144 fragments: when checkpoints lagged, `Confirm` was refused, the round ended, and each round scans
 all remaining rows. `Confirm` now waits.
 
+The first test of this counted only file reads, with two shards. It passed on v0.1.0, and with a quadratic scan that the block cache hid.
+It now uses 4,096 shards and also counts scanned rows, and fails on both.
+
 ## Review of parallel commits
 
 An independent reading against recovery found no violation of invariants 2, 6 or 7. It covered a checkpoint during a serial

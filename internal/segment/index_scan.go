@@ -63,6 +63,7 @@ func (s tableScanner[Value]) scanPage(start []byte, limit int) (rows []indexRow[
 		}
 		rows, isMerged = s.mergeChanges(rows, start, next, checkpointCount)
 	}
+	s.index.database.store.scannedRowCount.Add(uint64(len(rows)))
 	slices.SortFunc(rows, func(a, b indexRow[Value]) int { return bytes.Compare(a.id[:], b.id[:]) })
 	if len(rows) > limit {
 		return rows[:limit], slices.Clone(rows[limit].id[:]), nil

@@ -79,7 +79,7 @@ type Store struct {
 	closeOnce sync.Once
 	running   sync.WaitGroup
 
-	commitCount, writtenBytes atomic.Uint64
+	commitCount, writtenBytes, scannedRowCount atomic.Uint64
 	// Invariant: reclaimedBytes <= deletedBytes.
 	deletedBytes, reclaimedBytes atomic.Uint64
 }
@@ -95,6 +95,8 @@ type Stats struct {
 	ReclaimedBytes uint64
 	// UnreclaimedBytes is the data of the other deleted fragments.
 	UnreclaimedBytes uint64
+	// ScannedRowCount counts the rows that scans of the index have read, also those from a cache.
+	ScannedRowCount uint64
 }
 
 // Open locks a directory and recovers the store in it.
@@ -238,6 +240,7 @@ func (s *Store) GetStats() Stats {
 func (s *Store) GetCounters() Stats {
 	stats := Stats{CommitCount: s.commitCount.Load(), WrittenBytes: s.writtenBytes.Load(), ReclaimedBytes: s.reclaimedBytes.Load()}
 	stats.UnreclaimedBytes = s.deletedBytes.Load() - stats.ReclaimedBytes
+	stats.ScannedRowCount = s.scannedRowCount.Load()
 	stats.FragmentCount, stats.StoredBytes = s.index.getTotals()
 	return stats
 }

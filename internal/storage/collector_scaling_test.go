@@ -11,10 +11,13 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+// A step is a file read or a scanned row: the index's block cache hides a repeated scan from the file system.
 func TestCollectorIsLinearAfterRebuild(t *testing.T) {
-	countReads := func(fragmentCount int) int64 {
-		var readCount atomic.Int64
+	countSteps := func(fragmentCount int) int64 {
+		var stepCount atomic.Int64
 		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			// v0.1.0 tracked 1/ShardCount of 2^20 fragments per shard, and read all further headers in each round.
+			c.inspect(func() { c.clusterMap.Settings.ShardCount = 4096 })
 			n := c.startNode("storage", 1)
 			c.setVerdict(protocol.Verdict_VERDICT_KEEP, n.writeMany(1, fragmentCount)...)
 			n.stop()
@@ -23,15 +26,16 @@ func TestCollectorIsLinearAfterRebuild(t *testing.T) {
 			require.EqualValues(t, fragmentCount, n.getMetric("unconfirmed_fragments"))
 			n.memory.SetFaultHook(func(operation filesystem.Operation, path string) error {
 				if (operation == filesystem.OperationRead) && (path != "/disk-1/FORMAT") {
-					readCount.Add(1)
+					stepCount.Add(1)
 				}
 				return nil
 			})
 			time.Sleep(5 * verdictDelay)
 			require.Zero(t, n.getMetric("unconfirmed_fragments"))
+			stepCount.Add(int64(n.server.getSlots()[0].getStats().ScannedRowCount))
 		})
-		t.Logf("%d fragments: %d reads", fragmentCount, readCount.Load())
-		return readCount.Load()
+		t.Logf("%d fragments: %d steps", fragmentCount, stepCount.Load())
+		return stepCount.Load()
 	}
-	require.Less(t, countReads(20_000), 15*countReads(2_000))
+	require.Less(t, countSteps(20_000), 15*countSteps(2_000))
 }
