@@ -131,8 +131,12 @@ func (f *osFile) WriteVectorAt(buffers [][]byte, offset int64) error {
 		}
 		buffers[0] = buffers[0][count:]
 		if isSplit {
-			// Without a wait flag, this leaves any error to SyncData.
-			_ = unix.SyncFileRange(f.descriptor, 0, offset, unix.SYNC_FILE_RANGE_WRITE)
+			err := f.retry("sync_file_range", func() error {
+				return unix.SyncFileRange(f.descriptor, 0, offset, unix.SYNC_FILE_RANGE_WRITE)
+			})
+			if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+				return err
+			}
 		}
 		vector := buffers[:min(len(buffers), maxVectorLength)]
 		bufferCount := countBuffersWithin(vector, writebackBytes)
