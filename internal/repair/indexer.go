@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// idleTimePerProposal bounds the share of the replicas' apply time that the index of a server's shards uses.
-	idleTimePerProposal = 7
-	// maxIndexPause keeps a stalled proposal from delaying the next ones further.
+	// maxIndexCommandsPerSecond bounds the replicas' apply time that the index of a server's shards uses.
+	// It suffices for 25,000 attempts a second.
+	maxIndexCommandsPerSecond = 100
+	// maxIndexPause keeps a stalled read from delaying the next ones further.
 	maxIndexPause = 250 * time.Millisecond
 )
 
@@ -23,18 +24,20 @@ func (r replica) computeIssueTime(age time.Duration) int64 {
 	return max(nowUnixMs-age.Milliseconds(), 0)
 }
 
-// runIndexer keeps the watermark of each led shard close to the index age. That also indexes the data of v0.1.0.
-func (s *Service) runIndexer() {
-	for async.Sleep(s.ctx, s.topology.Load().view.Settings().StageTimeout()/2) == nil {
-		settings := s.topology.Load().view.Settings()
+// runIndexer keeps the shard's watermark close to the index age. That also indexes the data of v0.1.0.
+// The shards of a server take turns, so none waits for another's backlog.
+func (l *leader) runIndexer() {
+	interval := l.topology.Load().view.Settings().StageTimeout() / 2
+	// The random first delay spreads the shards over the interval, and lets short terms make progress.
+	for delay := async.AddJitter(interval, 0, 100); async.Sleep(l.ctx, delay) == nil; {
+		settings := l.topology.Load().view.Settings()
+		delay = settings.StageTimeout() / 2
 		if settings.Revision < protocol.Revision1 {
 			continue
 		}
-		for _, l := range s.listLeaders() {
-			err := l.indexAttempts(l.computeIssueTime(settings.ComputeIndexAge()))
-			if err != nil {
-				l.logFailure(l.ctx, "index", err)
-			}
+		err := l.indexAttempts(l.computeIssueTime(settings.ComputeIndexAge()))
+		if err != nil {
+			l.logFailure(l.ctx, "index", err)
 		}
 	}
 }
@@ -44,7 +47,7 @@ func (l *leader) indexAttempts(endUnixMs int64) error {
 	for {
 		isNeeded, err := l.machine.NeedsIndexing(l.options.Host.DB(), endUnixMs)
 		if isNeeded {
-			err = l.proposeAndPause(&protocol.Command{Operation: operation})
+			err = l.proposeIndexCommand(&protocol.Command{Operation: operation})
 		}
 		if !isNeeded || (err != nil) {
 			return err
@@ -52,13 +55,12 @@ func (l *leader) indexAttempts(endUnixMs int64) error {
 	}
 }
 
-func (l *leader) proposeAndPause(command *protocol.Command) error {
-	startTime := time.Now()
-	err := l.proposeCommand(l.ctx, command)
+func (l *leader) proposeIndexCommand(command *protocol.Command) error {
+	err := l.indexLimiter.Wait(l.ctx)
 	if err != nil {
 		return err
 	}
-	return async.Sleep(l.ctx, min(idleTimePerProposal*time.Since(startTime), maxIndexPause))
+	return l.proposeCommand(l.ctx, command)
 }
 
 func (s *Service) runIndexCompactor() { s.runCycles("index compaction", (*leader).compactIndex) }
@@ -88,7 +90,7 @@ func (l *leader) compactDisks(firstDiskID, endDiskID uint32) error {
 		}
 		if isDue {
 			operation := &protocol.Command_CompactIndex{CompactIndex: compact}
-			err = l.proposeAndPause(&protocol.Command{Operation: operation})
+			err = l.proposeIndexCommand(&protocol.Command{Operation: operation})
 		} else {
 			err = async.Sleep(l.ctx, min(idleTimePerScan*time.Since(startTime), maxIndexPause))
 		}

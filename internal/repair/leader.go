@@ -53,6 +53,7 @@ func startLeader(r replica) *leader {
 	r.workers.Go(l.runCounts)
 	r.workers.Go(l.runRounds)
 	r.workers.Go(l.runPromptAudits)
+	r.workers.Go(l.runIndexer)
 	return l
 }
 

@@ -16,9 +16,7 @@ import (
 const (
 	pageStripeCount  = 1024
 	maxPageFragments = pageStripeCount * protocol.MaxStripeFragments
-	// Above maxMergedDiskCount disks, merging their indexes costs more than reading every stripe.
-	maxMergedDiskCount = 512
-	raftTimeout        = 10 * time.Second
+	raftTimeout      = 10 * time.Second
 )
 
 // replica is a local shard during one term of its leadership.
@@ -90,9 +88,6 @@ func (r replica) scanSelectedStripes(
 ) (time.Duration, error) {
 	diskIDs := slices.Collect(maps.Keys(selection.disks))
 	readPage := func(db *pebble.DB, cursor []byte, limit int) ([]shard.StripeRecord, []byte, error) {
-		if len(diskIDs) > maxMergedDiskCount {
-			return r.machine.ScanStripes(db, cursor, limit)
-		}
 		return r.machine.ScanFilteredStripes(db, diskIDs, selection.filter, cursor, limit)
 	}
 	return r.scanPages(ctx, nil, readPage, visit)

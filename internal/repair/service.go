@@ -56,6 +56,7 @@ type Service struct {
 	rebuildSlots       *semaphore.Weighted
 	rebuildLoad        serverLoad
 	promptAuditLimiter *rate.Limiter
+	indexLimiter       *rate.Limiter
 	// activeRepairCount counts the rebuilds below priorityMove that hold or await a slot.
 	activeRepairCount atomic.Int64
 
@@ -79,6 +80,7 @@ func Start(options Options) *Service {
 		searchSlots:        semaphore.NewWeighted(maxConcurrentSearches),
 		rebuildSlots:       semaphore.NewWeighted(rebuildCapacity),
 		promptAuditLimiter: rate.NewLimiter(promptAuditFragmentsPerSecond, maxPageFragments),
+		indexLimiter:       rate.NewLimiter(maxIndexCommandsPerSecond, 1),
 		leaders:            map[uint32]*leader{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -88,7 +90,7 @@ func Start(options Options) *Service {
 	rpc.Handle(options.Server, protocol.Method_CHECK_SHARD, rpc.AccessAdmin, s.handleCheckShard)
 	rpc.Handle(options.Server, protocol.Method_COMPARE_DIGESTS, rpc.AccessNode, s.handleCompareDigests)
 	loops := []func(){
-		s.runSupervisor, s.runReports, s.runIndexer, s.runIndexCompactor,
+		s.runSupervisor, s.runReports, s.runIndexCompactor,
 		s.runContinuousAudit, s.runRebalancer, s.runDemoter,
 	}
 	for _, run := range loops {

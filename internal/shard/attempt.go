@@ -174,11 +174,7 @@ func (s *Shard) GetVerdicts(db *pebble.DB, diskID uint32, fragmentIDs []protocol
 	// The horizon comes from the same snapshot as the absence of a row, so a
 	// replica whose rows are being removed answers pending, not dead.
 	return runSnapshotQuery(s, db, func(r *reader) ([]protocol.Verdict, error) {
-		getHorizon := sync.OnceValue(func() int64 {
-			state := &row.State{}
-			r.getRow(r.makeKey(tableState), state)
-			return state.HorizonUnixMs
-		})
+		getHorizon := sync.OnceValue(func() int64 { return r.readState().HorizonUnixMs })
 		for index, verdict := range verdicts {
 			if verdict == protocol.Verdict_VERDICT_PENDING {
 				verdicts[index] = r.computeVerdict(diskID, fragmentIDs[index], getHorizon)

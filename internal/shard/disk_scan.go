@@ -13,6 +13,9 @@ import (
 // entriesPerScannedRow is the number of index entries that a page may decode for each attempt that it may read.
 const entriesPerScannedRow = 4
 
+// Above maxMergedDiskCount disks, merging their indexes costs more than reading every stripe.
+const maxMergedDiskCount = 512
+
 // DiskReference says that a stripe has a fragment, or a retired copy, on a disk.
 type DiskReference struct {
 	unixMs    int64
@@ -81,8 +84,8 @@ type diskScan struct {
 
 // readPage returns the next cursor.
 func (s *diskScan) readPage(cursor []byte) []byte {
-	watermark := s.readWatermark()
-	isIndexed := bytes.Compare(cursor, watermark) < 0
+	watermark := s.readState().IndexWatermark
+	isIndexed := (bytes.Compare(cursor, watermark) < 0) && (len(s.diskIDs) <= maxMergedDiskCount)
 	end := s.makeKey(tableAttempts).computeEnd()
 	if isIndexed {
 		end = s.makeAttemptKey(watermark)
@@ -109,6 +112,8 @@ func (s *diskScan) readIndexedPage(cursor, watermark []byte) []byte {
 		}
 		// The references of a millisecond that the cursor splits include stripes of the previous page.
 		isSplit := (unixMs == span.firstUnixMs) && (len(cursor) > unixMilliSize)
+		// Those of the watermark's millisecond may include stripes of an unfinished batch.
+		isSplit = isSplit || (unixMs == span.endUnixMs-1)
 		if (s.filter == nil) || isSplit || s.filter(references[:count]) {
 			nextCursor := s.readAttempts(encodeTimePrefix(unixMs))
 			if nextCursor != nil {
@@ -164,7 +169,7 @@ func (s *diskScan) addRecord(attemptID []byte, attempt *row.Attempt) {
 	if (attempt.Stripe == nil) && !s.isByStagingAttempt {
 		return
 	}
-	s.entries, _ = s.appendRowEntries(s.entries[:0], attemptID, attempt)
+	s.entries, _ = s.appendRowEntries(s.entries[:0], attemptID, attempt, allPartitions)
 	isScanned := slices.ContainsFunc(s.entries, func(entry diskEntry) bool {
 		_, isFound := slices.BinarySearch(s.diskIDs, entry.diskID)
 		return isFound && s.isScannedKind(entry.kind)

@@ -22,8 +22,9 @@ func (s *Shard) VisitFingerprints(
 		}
 	}
 	return runSnapshotQuery(s, db, func(r *reader) (bool, error) {
-		start := max(string(encodeTimePrefix(firstUnixMs)), string(r.readWatermark()))
-		nextAttemptID := r.deriveEntries([]byte(start), encodeTimePrefix(endUnixMs), maxUnindexedRows, visitEntry)
+		start := max(string(encodeTimePrefix(firstUnixMs)), string(getDiskWatermark(r.readState(), diskID)))
+		end := encodeTimePrefix(endUnixMs)
+		nextAttemptID := r.deriveEntries([]byte(start), end, allPartitions, maxUnindexedRows, visitEntry)
 		if nextAttemptID != nil {
 			return false, nil
 		}

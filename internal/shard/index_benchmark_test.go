@@ -67,9 +67,15 @@ func BenchmarkIndex(b *testing.B) {
 				b.ReportMetric(float64(duration)/float64(count), name+"-ns/stripe")
 			}
 			reportPerStripe("commit", r.commitRandomStripes(count, dataCount))
-			reportPerStripe("index", measureDuration(func() { r.indexAttempts(r.nowUnixMs + 1) }))
+			measureSteps := func(name string, applySteps func() int) {
+				var stepCount int
+				duration := measureDuration(func() { stepCount = applySteps() })
+				reportPerStripe(name, duration)
+				b.ReportMetric(duration.Seconds()*1000/float64(stepCount), name+"-ms/step")
+			}
+			measureSteps("index", func() int { return r.indexAttempts(r.nowUnixMs + 1) })
 			b.ReportMetric(r.measureTables(b, indexTables[:]...)/float64(count), "uncompacted-B/stripe")
-			reportPerStripe("compact", measureDuration(func() { r.compactIndex() }))
+			measureSteps("compact", r.compactIndex)
 			b.ReportMetric(r.measureTables(b, indexTables[:]...)/float64(count), "B/stripe")
 			r.measureIndexQueries(b)
 			b.ReportMetric(r.measureReclamation(), "reclaim-indexed-ns/stripe")

@@ -12,7 +12,7 @@ import (
 
 // The index by disk holds, for each disk, a multiset of entries in the order of their issue times.
 //
-// Invariant: its entries are exactly those that appendIndexEntries yields for the attempts below the watermark.
+// Invariant: a disk's entries are exactly those that appendIndexEntries yields for the attempts below its watermark.
 //
 // The watermark trails the clock, so a commit, and a version that dies young, write no index row. IndexAttempts
 // raises it, and writes one run of entries per disk for thousands of attempts. A later change to an indexed attempt
@@ -75,7 +75,10 @@ func newDiskEntry(diskID uint32, kind entryKind, fingerprint protocol.Fingerprin
 }
 
 // appendIndexEntries appends the entries of attemptID, the original or a repair attempt of owner. owner may be nil.
-func appendIndexEntries(entries []diskEntry, attemptID protocol.AttemptID, owner *row.Attempt) []diskEntry {
+// It omits the disks outside partitions.
+func appendIndexEntries(
+	entries []diskEntry, attemptID protocol.AttemptID, owner *row.Attempt, partitions partitionSet,
+) []diskEntry {
 	if owner == nil {
 		return entries
 	}
@@ -86,10 +89,15 @@ func appendIndexEntries(entries []diskEntry, attemptID protocol.AttemptID, owner
 	if isOriginal {
 		stagedKind = kindOriginal
 		for _, retired := range owner.RetiredCopies {
-			entries = append(entries, newDiskEntry(retired.DiskId, kindRetired, timeOnly))
+			if partitions.hasDisk(retired.DiskId) {
+				entries = append(entries, newDiskEntry(retired.DiskId, kindRetired, timeOnly))
+			}
 		}
 	}
 	for fragmentIndex, diskID := range stripe.DiskIds {
+		if !partitions.hasDisk(diskID) {
+			continue
+		}
 		fragmentID := stripe.FragmentID(fragmentIndex)
 		if fragmentID.AttemptID() == attemptID {
 			fingerprint := protocol.ComputeFingerprint(fragmentID, stripe.Checksums[fragmentIndex])
@@ -106,26 +114,28 @@ const ownerReadCost = 32
 
 // appendRowEntries appends the entries of a decoded row of tableAttempts, whose stripe then references attemptID.
 func (r *reader) appendRowEntries(
-	entries []diskEntry, attemptID []byte, attempt *row.Attempt,
+	entries []diskEntry, attemptID []byte, attempt *row.Attempt, partitions partitionSet,
 ) (_ []diskEntry, rowCost int) {
 	id := protocol.AttemptID(attemptID)
 	if attempt.Stripe != nil {
 		attempt.Stripe.AttemptId = attemptID
-		return appendIndexEntries(entries, id, attempt), 1
+		return appendIndexEntries(entries, id, attempt, partitions), 1
 	}
 	if len(attempt.IndexedFragments) == 0 {
-		return appendIndexEntries(entries, id, r.getAttempt(attempt.OriginalAttemptId)), ownerReadCost
+		return appendIndexEntries(entries, id, r.getAttempt(attempt.OriginalAttemptId), partitions), ownerReadCost
 	}
 	for _, fragment := range attempt.IndexedFragments {
-		fingerprint := protocol.Fingerprint{UnixMs: id.UnixMilli(), Hash: fragment.Hash}
-		entries = append(entries, newDiskEntry(fragment.DiskId, kindReplacement, fingerprint))
+		if partitions.hasDisk(fragment.DiskId) {
+			fingerprint := protocol.Fingerprint{UnixMs: id.UnixMilli(), Hash: fragment.Hash}
+			entries = append(entries, newDiskEntry(fragment.DiskId, kindReplacement, fingerprint))
+		}
 	}
 	return entries, 1
 }
 
 // deriveEntries passes the entries of the attempts in [start, end), two attempt IDs or prefixes, to visit. After about
 // rowLimit rows it stops, and returns the first attempt ID that it has not visited. Otherwise it returns nil.
-func (r *reader) deriveEntries(start, end []byte, rowLimit int, visit func(diskEntry)) []byte {
+func (r *reader) deriveEntries(start, end []byte, partitions partitionSet, rowLimit int, visit func(diskEntry)) []byte {
 	var entries []diskEntry
 	for key, value := range r.scanRange(r.makeAttemptKey(start), r.makeAttemptKey(end)) {
 		attempt := &row.Attempt{}
@@ -133,7 +143,7 @@ func (r *reader) deriveEntries(start, end []byte, rowLimit int, visit func(diskE
 			return slices.Clone(r.trimTable(key))
 		}
 		var rowCost int
-		entries, rowCost = r.appendRowEntries(entries[:0], r.trimTable(key), attempt)
+		entries, rowCost = r.appendRowEntries(entries[:0], r.trimTable(key), attempt, partitions)
 		rowLimit -= rowCost
 		for _, entry := range entries {
 			visit(entry)

@@ -119,17 +119,18 @@ func (r *reader) findIndexedDisk(previousID uint32) (diskID uint32) {
 	return diskID
 }
 
-// readWatermark reads the stored watermark, which is consistent with the other rows of a snapshot.
-func (r *reader) readWatermark() []byte {
+// readState reads the stored state, which is consistent with the other rows of a snapshot.
+func (r *reader) readState() *row.State {
 	state := &row.State{}
 	r.getRow(r.makeKey(tableState), state)
-	return state.IndexWatermark
+	return state
 }
 
-// NeedsIndexing reports whether an IndexAttempts with endUnixMs would raise the watermark.
+// NeedsIndexing reports whether an IndexAttempts with endUnixMs would raise a watermark.
 func (s *Shard) NeedsIndexing(db *pebble.DB, endUnixMs int64) (bool, error) {
 	return runQuery(s, db, func(r *reader) (bool, error) {
-		return r.limitWatermark(r.readWatermark(), endUnixMs) != nil, nil
+		state := r.readState()
+		return (state.IndexedPartitionCount > 0) || (r.limitWatermark(state.IndexWatermark, endUnixMs) != nil), nil
 	})
 }
 
@@ -167,10 +168,15 @@ func (s *Shard) CountIndexMismatches(db *pebble.DB, cursor, nextCursor []byte) (
 	}
 	return runSnapshotQuery(s, db, func(r *reader) (mismatchCount uint64, _ error) {
 		differences := map[diskEntry]int{}
-		end := min(string(encodeTimePrefix(span.endUnixMs)), string(r.readWatermark()))
-		r.deriveEntries(encodeTimePrefix(span.firstUnixMs), []byte(end), math.MaxInt, func(entry diskEntry) {
-			differences[entry]++
-		})
+		addEntries := func(partitions partitionSet, watermark []byte) {
+			start := encodeTimePrefix(span.firstUnixMs)
+			end := min(string(encodeTimePrefix(span.endUnixMs)), string(watermark))
+			r.deriveEntries(start, []byte(end), partitions, math.MaxInt, func(entry diskEntry) { differences[entry]++ })
+		}
+		state := r.readState()
+		indexedPartitions := partitionSet(1)<<state.IndexedPartitionCount - 1
+		addEntries(indexedPartitions, state.IndexBatchEnd)
+		addEntries(^indexedPartitions, state.IndexWatermark)
 		for diskID := r.findIndexedDisk(0); diskID != 0; diskID = r.findIndexedDisk(diskID) {
 			r.visitIndex(diskID, span, func(entry diskEntry) { differences[entry]-- })
 		}

@@ -214,3 +214,59 @@ func TestTickBudgetCountsIndexRows(t *testing.T) {
 	require.EqualValues(t, maxRowsPerQueue/2, r.shard.GetStats().DeleteQueues[1].FragmentCount)
 	require.True(t, r.shard.GetStats().HasMoreWork)
 }
+
+func TestIndexIsExactAfterEachEntryOfBatch(t *testing.T) {
+	r := newReplica(t)
+	r.putOnDisks("indexed", 1, 2, 3)
+	r.nowUnixMs++
+	r.indexAttempts(r.nowUnixMs)
+	// These attempts have the issue time of the watermark, and are committed while their batch is unfinished.
+	var puts []*protocol.Command
+	for range indexPartitionCount {
+		puts = append(puts, r.newPut("key"))
+	}
+	endUnixMs := r.nowUnixMs + 1
+	for index, put := range puts {
+		r.requireOutcome(kindCommitted, put)
+		r.requireSuccess(newCommand("", &protocol.IndexAttempts{EndUnixMs: endUnixMs}))
+		r.reload()
+		if index == 2 {
+			r.advanceTime(pastLeaseMs)
+		}
+		r.requireConsistentIndex()
+		rejectedCount := 0
+		attemptIDs, _ := r.scanDisks([]uint32{1}, func(references []DiskReference) bool {
+			rejectedCount += len(references)
+			return false
+		}, 16)
+		expectedIDs, _ := r.scanDisks([]uint32{1}, nil, 16)
+		require.Len(t, expectedIDs, rejectedCount+len(attemptIDs))
+	}
+	require.Zero(t, r.indexAttempts(endUnixMs))
+}
+
+func TestIndexEntryWritesFewRowsInLargeCluster(t *testing.T) {
+	r := newReplica(t)
+	r.commitRandomStripes(maxIndexBatchRows, 8)
+	previousRowCount := len(r.dumpRows())
+	r.requireSuccess(newCommand("", &protocol.IndexAttempts{EndUnixMs: r.nowUnixMs + 1}))
+	require.LessOrEqual(t, len(r.dumpRows())-previousRowCount, fleetDiskCount/8)
+	r.indexAttempts(r.nowUnixMs + 1)
+	require.LessOrEqual(t, len(r.dumpRows())-previousRowCount, fleetDiskCount)
+}
+
+// A page that merged the indexes would decode hundreds of entries for each disk.
+func TestAuditOfAllDisksReadsNoIndexRow(t *testing.T) {
+	r := newReplica(t)
+	r.commitRandomStripes(100, 8)
+	r.indexAttempts(r.nowUnixMs + 1)
+	var diskIDs []uint32
+	for diskID := range uint32(fleetDiskCount) {
+		diskIDs = append(diskIDs, diskID+1)
+	}
+	start := keyspace(testPrefix).makeKey(tableIndexRuns)
+	require.NoError(t, r.db.DeleteRange(start, start.computeEnd(), pebble.NoSync))
+	records, _, err := r.shard.ScanStagedStripes(r.db, diskIDs, nil, 1024)
+	require.NoError(t, err)
+	require.Len(t, records, 100)
+}

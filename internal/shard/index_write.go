@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -11,12 +12,12 @@ import (
 )
 
 const (
-	// maxIndexBatchRows bounds the attempts that one IndexAttempts reads.
+	// maxIndexBatchRows bounds the attempts of one batch.
 	maxIndexBatchRows = 2048
 	// maxRunEntries bounds a run's row to about 2 KiB.
 	maxRunEntries = 256
 	// compactionBudget is the budget of readIndexRows for one CompactIndex.
-	compactionBudget = 16 << 10
+	compactionBudget = 4 << 10
 )
 
 // updateIndex records a change of an original attempt's row, and so of its repair attempts. One state may be nil.
@@ -30,11 +31,11 @@ func (t *transaction) updateIndex(previous, next *row.Attempt) {
 }
 
 func (t *transaction) updateAttemptEntries(attemptID protocol.AttemptID, previous, next *row.Attempt) {
-	if bytes.Compare(attemptID[:], t.state.IndexWatermark) >= 0 {
+	if bytes.Compare(attemptID[:], getHighestWatermark(t.state)) >= 0 {
 		return
 	}
-	changes := appendIndexEntries(nil, attemptID, next)
-	for _, entry := range appendIndexEntries(nil, attemptID, previous) {
+	changes := appendIndexEntries(nil, attemptID, next, allPartitions)
+	for _, entry := range appendIndexEntries(nil, attemptID, previous, allPartitions) {
 		unchangedIndex := slices.Index(changes, entry)
 		if unchangedIndex >= 0 {
 			changes = slices.Delete(changes, unchangedIndex, unchangedIndex+1)
@@ -44,7 +45,9 @@ func (t *transaction) updateAttemptEntries(attemptID protocol.AttemptID, previou
 		}
 	}
 	for _, change := range changes {
-		t.writeIndexRows(tableIndexChanges, change.diskID, []indexEntry{change.indexEntry})
+		if bytes.Compare(attemptID[:], getDiskWatermark(t.state, change.diskID)) < 0 {
+			t.writeIndexRows(tableIndexChanges, change.diskID, []indexEntry{change.indexEntry})
+		}
 	}
 }
 
@@ -63,21 +66,33 @@ func (t *transaction) writeIndexRows(table table, diskID uint32, entries []index
 	}
 }
 
+// applyIndexAttempts indexes the next partition of the present batch, or the first of a new one.
 func (t *transaction) applyIndexAttempts(endUnixMs int64) {
-	end := t.limitWatermark(t.state.IndexWatermark, endUnixMs)
-	if end == nil {
+	state := t.state
+	rowLimit := math.MaxInt
+	if state.IndexedPartitionCount == 0 {
+		rowLimit = maxIndexBatchRows
+		state.IndexBatchEnd = t.limitWatermark(state.IndexWatermark, endUnixMs)
+	}
+	if state.IndexBatchEnd == nil {
 		return
 	}
 	entriesByDisk := map[uint32][]indexEntry{}
-	nextAttemptID := t.deriveEntries(t.state.IndexWatermark, end, maxIndexBatchRows, func(entry diskEntry) {
+	addEntry := func(entry diskEntry) {
 		entriesByDisk[entry.diskID] = append(entriesByDisk[entry.diskID], entry.indexEntry)
-	})
+	}
+	partition := partitionSet(1) << state.IndexedPartitionCount
+	nextAttemptID := t.deriveEntries(state.IndexWatermark, state.IndexBatchEnd, partition, rowLimit, addEntry)
+	if nextAttemptID != nil {
+		state.IndexBatchEnd = nextAttemptID
+	}
 	for _, diskID := range slices.Sorted(maps.Keys(entriesByDisk)) {
 		t.writeIndexRows(tableIndexRuns, diskID, entriesByDisk[diskID])
 	}
-	t.state.IndexWatermark = end
-	if nextAttemptID != nil {
-		t.state.IndexWatermark = nextAttemptID
+	state.IndexedPartitionCount = (state.IndexedPartitionCount + 1) % indexPartitionCount
+	if state.IndexedPartitionCount == 0 {
+		state.IndexWatermark = state.IndexBatchEnd
+		state.IndexBatchEnd = nil
 	}
 	t.saveState()
 }

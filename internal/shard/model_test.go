@@ -276,12 +276,19 @@ func (m *model) sendIndexCommand() {
 	unixMs := m.nowUnixMs - drawElement(m, "age", []int64{testYearMs, testLeaseMs, 1000, 0, -1})
 	diskID := drawElement(m, "disk", testDiskIDs)
 	audited := []*protocol.AuditedDisk{{DiskId: diskID, OpenCount: m.index}}
-	m.sendCommand(drawElement(m, "command", []*protocol.Command{
+	command := drawElement(m, "command", []*protocol.Command{
 		newCommand("", &protocol.RecordAudits{AuditedDisks: audited, ClearedDiskIds: []uint32{1}}),
 		newCommand("", &protocol.RecordAudits{SuspectDiskIds: []uint32{diskID}}),
 		newCommand("", &protocol.CompactIndex{DiskId: diskID, FirstUnixMs: unixMs}),
 		newCommand("", &protocol.IndexAttempts{EndUnixMs: unixMs}),
-	}))
+	})
+	entryCount := 1
+	if command.GetIndexAttempts() != nil {
+		entryCount = drawElement(m, "entryCount", []int{3, indexPartitionCount, 2 * indexPartitionCount})
+	}
+	for range entryCount {
+		m.sendCommand(command)
+	}
 }
 
 func (m *model) listActions() map[string]func() {

@@ -74,8 +74,8 @@ func (t *transaction) applyReplaceFragments(replace *protocol.ReplaceFragments) 
 // previous and next, two states of an original attempt's row.
 func (t *transaction) saveRepairAttempts(previous, next *row.Attempt) {
 	for _, id := range listRepairAttempts(next) {
-		entries := appendIndexEntries(nil, id, next)
-		if slices.Equal(entries, appendIndexEntries(nil, id, previous)) {
+		entries := appendIndexEntries(nil, id, next, allPartitions)
+		if slices.Equal(entries, appendIndexEntries(nil, id, previous, allPartitions)) {
 			continue
 		}
 		repair := &row.Attempt{OriginalAttemptId: next.Stripe.AttemptId}

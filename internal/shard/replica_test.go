@@ -338,6 +338,9 @@ func (r *replica) requireNoLeak() []fragmentCopy {
 	r.advanceTime(2 * pastRetentionMs)
 	copies := r.drainDeletes()
 	r.compactIndex()
-	require.Empty(r.t, r.dumpRows(tableState, tableBuckets, tableFencedDisks, tableTombstones, tableDiskAudits))
+	// An audit row lasts as long as its disk.
+	auditedDiskIDs := slices.Sorted(maps.Keys(r.shard.GetStats().DiskAudits))
+	r.requireSuccess(newCommand("", &protocol.FenceDisks{RemovedDiskIds: auditedDiskIDs}))
+	require.Empty(r.t, r.dumpRows(tableState, tableBuckets, tableFencedDisks, tableTombstones))
 	return copies
 }

@@ -51,8 +51,12 @@ type State struct {
 	// The index by disk covers the attempts whose ID is below this, an attempt ID or a prefix of at least 6 bytes.
 	// Empty while it covers none.
 	IndexWatermark []byte `protobuf:"bytes,40,opt,name=index_watermark,json=indexWatermark,proto3" json:"index_watermark,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// While a batch is being indexed, the index also covers the attempts below index_batch_end for the disks of
+	// the first indexed_partition_count partitions. Both are empty otherwise.
+	IndexBatchEnd         []byte `protobuf:"bytes,41,opt,name=index_batch_end,json=indexBatchEnd,proto3" json:"index_batch_end,omitempty"`
+	IndexedPartitionCount uint32 `protobuf:"varint,42,opt,name=indexed_partition_count,json=indexedPartitionCount,proto3" json:"indexed_partition_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -195,6 +199,20 @@ func (x *State) GetIndexWatermark() []byte {
 		return x.IndexWatermark
 	}
 	return nil
+}
+
+func (x *State) GetIndexBatchEnd() []byte {
+	if x != nil {
+		return x.IndexBatchEnd
+	}
+	return nil
+}
+
+func (x *State) GetIndexedPartitionCount() uint32 {
+	if x != nil {
+		return x.IndexedPartitionCount
+	}
+	return 0
 }
 
 // ClockWindow holds the lowest offset, clock_unix_ms minus shard_time_ms, in each of two consecutive periods.
@@ -1135,7 +1153,7 @@ var File_row_proto protoreflect.FileDescriptor
 
 const file_row_proto_rawDesc = "" +
 	"\n" +
-	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\"\x8f\x05\n" +
+	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\"\xef\x05\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1154,7 +1172,9 @@ const file_row_proto_rawDesc = "" +
 	"\rhas_more_work\x18\r \x01(\bR\vhasMoreWork\x12;\n" +
 	"\fclock_window\x18\x14 \x01(\v2\x18.cpstore.row.ClockWindowR\vclockWindow\x12.\n" +
 	"\x13min_placement_epoch\x18\x1e \x01(\x04R\x11minPlacementEpoch\x12'\n" +
-	"\x0findex_watermark\x18( \x01(\fR\x0eindexWatermark\"\xb1\x01\n" +
+	"\x0findex_watermark\x18( \x01(\fR\x0eindexWatermark\x12&\n" +
+	"\x0findex_batch_end\x18) \x01(\fR\rindexBatchEnd\x126\n" +
+	"\x17indexed_partition_count\x18* \x01(\rR\x15indexedPartitionCount\"\xb1\x01\n" +
 	"\vClockWindow\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x04R\astartMs\x12\"\n" +
 	"\rmin_offset_ms\x18\x02 \x01(\x03R\vminOffsetMs\x123\n" +

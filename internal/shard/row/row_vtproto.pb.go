@@ -39,6 +39,7 @@ func (m *State) CloneVT() *State {
 	r.HasMoreWork = m.HasMoreWork
 	r.ClockWindow = m.ClockWindow.CloneVT()
 	r.MinPlacementEpoch = m.MinPlacementEpoch
+	r.IndexedPartitionCount = m.IndexedPartitionCount
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*Cursor, len(rhs))
 		for k, v := range rhs {
@@ -55,6 +56,11 @@ func (m *State) CloneVT() *State {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.IndexWatermark = tmpBytes
+	}
+	if rhs := m.IndexBatchEnd; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.IndexBatchEnd = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -485,6 +491,12 @@ func (this *State) EqualVT(that *State) bool {
 		return false
 	}
 	if string(this.IndexWatermark) != string(that.IndexWatermark) {
+		return false
+	}
+	if string(this.IndexBatchEnd) != string(that.IndexBatchEnd) {
+		return false
+	}
+	if this.IndexedPartitionCount != that.IndexedPartitionCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -948,6 +960,22 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IndexedPartitionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexedPartitionCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
+	if len(m.IndexBatchEnd) > 0 {
+		i -= len(m.IndexBatchEnd)
+		copy(dAtA[i:], m.IndexBatchEnd)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IndexBatchEnd)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
 	}
 	if len(m.IndexWatermark) > 0 {
 		i -= len(m.IndexWatermark)
@@ -1986,6 +2014,13 @@ func (m *State) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.IndexBatchEnd)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IndexedPartitionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IndexedPartitionCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2729,6 +2764,59 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				m.IndexWatermark = []byte{}
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexBatchEnd", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IndexBatchEnd = append(m.IndexBatchEnd[:0], dAtA[iNdEx:postIndex]...)
+			if m.IndexBatchEnd == nil {
+				m.IndexBatchEnd = []byte{}
+			}
+			iNdEx = postIndex
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexedPartitionCount", wireType)
+			}
+			m.IndexedPartitionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexedPartitionCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
