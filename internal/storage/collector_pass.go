@@ -20,6 +20,8 @@ type recentPass struct {
 	store *segment.Store
 	// remainingPassCount includes the present pass.
 	remainingPassCount int
+	// The pass covers the issue times in [firstUnixMs, lastUnixMs]. Its first round sets both.
+	firstUnixMs, lastUnixMs int64
 	// unansweredIDs are behind the cursor, and have received no verdict yet.
 	unansweredIDs []protocol.FragmentID
 }
@@ -52,11 +54,18 @@ func (p *recentPass) checkNextPage(ctx context.Context, r *round) error {
 
 // advanceCursor adds the next page to unansweredIDs.
 func (p *recentPass) advanceCursor(r *round) error {
-	firstID := protocol.ComputeFirstFragmentID(r.computeIssueTime(r.settings.ComputeRecentAge()))
+	if p.lastUnixMs == 0 {
+		p.firstUnixMs = r.computeIssueTime(r.settings.ComputeRecentAge())
+		p.lastUnixMs = r.computeIssueTime(0)
+	}
+	firstID := protocol.ComputeFirstFragmentID(p.firstUnixMs)
 	cursor := max(string(p.store.GetProgress().PassCursor), string(firstID[:]))
 	ids, next, err := p.store.ScanFragments([]byte(cursor), recentPassPageSize)
 	if err != nil {
 		return err
+	}
+	if decodeIssueTime(next) > p.lastUnixMs {
+		next = nil
 	}
 	p.unansweredIDs = append(p.unansweredIDs, ids...)
 	p.store.UpdateProgress(func(progress *segment.Progress) { progress.PassCursor = next })

@@ -20,9 +20,10 @@ type digestPage struct {
 
 // compareWithShards sends the digests, then the fingerprints of the shards that differ,
 // and then asks for the verdicts on the fragments that those shards do not reference.
-func (p *digestPage) compareWithShards(ctx context.Context, r *round) error {
+// It skips the shards in hasDeferred, and adds those that defer this page.
+func (p *digestPage) compareWithShards(ctx context.Context, r *round, hasDeferred map[uint32]bool) error {
 	shardIDs := slices.DeleteFunc(slices.Collect(maps.Keys(p.shards)), func(shardID uint32) bool {
-		return r.isUnreachable[shardID]
+		return r.isUnreachable[shardID] || hasDeferred[shardID]
 	})
 	results := p.fetchComparisons(ctx, r, shardIDs, false)
 	shardIDs = slices.DeleteFunc(shardIDs, func(shardID uint32) bool {
@@ -32,6 +33,7 @@ func (p *digestPage) compareWithShards(ctx context.Context, r *round) error {
 
 	var unreferencedIDs []protocol.FragmentID
 	for shardID, result := range results {
+		hasDeferred[shardID] = result.Result == protocol.ShardComparison_DEFERRED
 		for _, index := range result.UnreferencedIndexes {
 			if int(index) >= len(p.shards[shardID]) {
 				return protocol.Errorf(protocol.Code_INTERNAL,

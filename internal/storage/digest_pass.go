@@ -16,7 +16,7 @@ const (
 	// A pass compares one page per round until it has covered the disk once since the store opened,
 	// because the disk may have been rolled back. Later passes use every roundsPerLaterPage-th round.
 	roundsPerLaterPage = 6
-	// The pass does not advance while this many digests, or twice digestPageSize fragments, await their comparison.
+	// The backlog is full once this many digests, or twice digestPageSize fragments, await their comparison.
 	maxDeferredDigestCount = 4 * protocol.MaxShardCount
 )
 
@@ -30,6 +30,8 @@ type digestPass struct {
 	nextPageAt    time.Time
 	// deferredPages are behind the cursor, and have shards whose comparison is not complete.
 	deferredPages []*digestPage
+	// latestPage is the last page that was read, or nil.
+	latestPage *digestPage
 }
 
 func newDigestPass(store *segment.Store) digestPass {
@@ -48,8 +50,19 @@ func (p *digestPass) compareNextPage(ctx context.Context, r *round) error {
 			return err
 		}
 	}
+	return p.compareDeferredPages(ctx, r)
+}
+
+// compareDeferredPages stops after two exchange timeouts, of which an unreachable shard takes one.
+func (p *digestPass) compareDeferredPages(ctx context.Context, r *round) error {
+	// The next round's questions about unconfirmed fragments wait for this one.
+	deadline := time.Now().Add(2 * max(getRoundInterval(r.settings), minExchangeTimeout))
+	hasDeferred := map[uint32]bool{}
 	for _, page := range p.deferredPages {
-		err := page.compareWithShards(ctx, r)
+		if time.Now().After(deadline) {
+			break
+		}
+		err := page.compareWithShards(ctx, r, hasDeferred)
 		if err != nil {
 			return err
 		}
@@ -69,7 +82,7 @@ func (p *digestPass) isBacklogFull() bool {
 	return (digestCount >= maxDeferredDigestCount) || (fragmentCount >= 2*p.pageSize)
 }
 
-// advanceCursor adds the next page to deferredPages, unless they are at their limit.
+// advanceCursor adds the next page to deferredPages, unless they are at their limit and no shard answers.
 func (p *digestPass) advanceCursor(ctx context.Context, r *round) error {
 	cursor := p.store.GetProgress().DigestCursor
 	if (len(cursor) == 0) && (len(p.deferredPages) > 0) {
@@ -77,8 +90,13 @@ func (p *digestPass) advanceCursor(ctx context.Context, r *round) error {
 		p.deferredPages = nil
 		p.fastPassCount = max(p.fastPassCount, 1)
 	}
-	if p.isBacklogFull() {
-		return nil
+	for p.isBacklogFull() {
+		if len(p.latestPage.shards) == int(r.settings.ShardCount) {
+			return nil
+		}
+		// The shards that answer do not wait for the others, which get a further pass.
+		p.deferredPages = slices.Delete(p.deferredPages, 0, 1)
+		p.fastPassCount = countCoveringPasses(cursor)
 	}
 	var page *digestPage
 	err := r.disk.getBackgroundLimiter().Run(ctx, func() (err error) {
@@ -89,6 +107,7 @@ func (p *digestPass) advanceCursor(ctx context.Context, r *round) error {
 		return err
 	}
 	p.deferredPages = append(p.deferredPages, page)
+	p.latestPage = page
 	// An update causes a checkpoint, which an idle disk of one page does not need.
 	if !bytes.Equal(cursor, p.store.GetProgress().DigestCursor) {
 		p.store.UpdateProgress(func(progress *segment.Progress) { progress.DigestCursor = cursor })

@@ -8,7 +8,11 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/segment"
 )
+
+// unindexedShardID defers the comparison of each range in which it has fragments.
+const unindexedShardID = 1
 
 // compareDigestsLocked records request, and answers as shards that reference no fragment.
 func (c *testCluster) compareDigestsLocked(request *protocol.CompareDigestsRequest) rpc.Message {
@@ -18,6 +22,9 @@ func (c *testCluster) compareDigestsLocked(request *protocol.CompareDigestsReque
 		reply := &protocol.ShardComparison{ShardId: stored.ShardId, Result: protocol.ShardComparison_DIFFERENT}
 		if uint64(len(stored.Hashes)) == stored.FragmentCount {
 			reply.Result = protocol.ShardComparison_COMPLETE
+		}
+		if (stored.ShardId == unindexedShardID) && (stored.FragmentCount > 0) {
+			reply.Result = protocol.ShardComparison_DEFERRED
 		}
 		for index := range stored.Hashes {
 			reply.UnreferencedIndexes = append(reply.UnreferencedIndexes, uint32(index))
@@ -41,10 +48,15 @@ func newDigestFixture(c *testCluster, groupSizes ...int) *digestFixture {
 		time.Sleep(time.Millisecond)
 		f.fragments = append(f.fragments, f.writeMany(0, groupSize)...)
 	}
-	c.setVerdict(protocol.Verdict_VERDICT_KEEP, f.fragments...)
+	f.waitUntilOld()
+	return f
+}
+
+// waitUntilOld confirms the fragments, and opens a pass once digests cover them.
+func (f *digestFixture) waitUntilOld() {
+	f.cluster.setVerdict(protocol.Verdict_VERDICT_KEEP, f.fragments...)
 	time.Sleep(f.router.View().Settings().ComputeRecentAge() + time.Second)
 	f.openPass()
-	return f
 }
 
 func (f *digestFixture) openPass() {
@@ -120,5 +132,75 @@ func TestUnreferencedFragmentIsDeletedOnlyOnDeadVerdict(t *testing.T) {
 		for _, dead := range f.fragments[3:] {
 			f.requireAbsent(dead)
 		}
+	})
+}
+
+// newDeferringFixture writes pages that each have one fragment of shard 0 and one of the unindexed shard.
+func newDeferringFixture(c *testCluster, pageCount int) *digestFixture {
+	f := &digestFixture{testNode: c.startNode("storage", 1)}
+	for range pageCount {
+		time.Sleep(time.Millisecond)
+		f.fragments = append(f.fragments, f.write(1, 0, 1))
+		c.setVerdict(protocol.Verdict_VERDICT_KEEP, f.write(1, unindexedShardID, 1))
+	}
+	f.waitUntilOld()
+	f.pass.pageSize = 2
+	return f
+}
+
+func TestDeferringShardDoesNotStopAuditOfOthers(t *testing.T) {
+	const pageCount = 10
+	runWithCluster(t, func(_ *testing.T, c *testCluster) {
+		f := newDeferringFixture(c, pageCount)
+		f.runRounds(pageCount)
+		f.requireCoverage(0, pageCount)
+	})
+}
+
+func TestDeferringShardReceivesOneDigestPerRound(t *testing.T) {
+	const roundCount = 4
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		newDeferringFixture(c, 2*roundCount).runRounds(roundCount)
+		requestCounts := map[uint32]int{}
+		c.inspect(func() {
+			for _, request := range c.digestRequests {
+				requestCounts[request.Shards[0].ShardId]++
+			}
+		})
+		require.Equal(t, roundCount, requestCounts[unindexedShardID])
+	})
+}
+
+// The next round's questions about unconfirmed fragments wait for the comparisons.
+func TestBacklogOfDigestsDoesNotDelayNextRound(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		f := newDigestFixture(c, 1)
+		for range 500 {
+			page := &digestPage{shards: map[uint32][]segment.ListedFragment{0: nil}}
+			f.pass.deferredPages = append(f.pass.deferredPages, page)
+		}
+		f.pass.nextPageAt = time.Now().Add(time.Hour)
+		c.network.SetDefaultDelay(200 * time.Millisecond)
+		startTime := time.Now()
+		f.runRounds(1)
+		require.Less(t, time.Since(startTime), 3*maxRoundInterval)
+	})
+}
+
+// A pass that followed new writes would never end on a disk that receives more than a page per round.
+func TestRecentPassOmitsLaterWrites(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		n := c.startNode("storage", 1)
+		c.setVerdict(protocol.Verdict_VERDICT_KEEP, n.writeMany(0, 2*recentPassPageSize)...)
+		time.Sleep(time.Minute)
+		n.crash()
+		require.NoError(t, n.start())
+		time.Sleep(maxRoundInterval * 3 / 2)
+		later := n.write(1, 0, 1)
+		c.setVerdict(protocol.Verdict_VERDICT_KEEP, later)
+		time.Sleep(maxRoundInterval)
+		var questionCount int
+		c.inspect(func() { questionCount = c.questionCounts[later.id] })
+		require.Zero(t, questionCount, "the pass must omit a fragment that was issued after its first round")
 	})
 }
