@@ -27,10 +27,12 @@ const (
 // Its digests cover the rest.
 type reopening struct {
 	openCount uint64
-	// firstUnixMs is the issue time from which the audits check the fragments.
+	// firstUnixMs is the issue time from which the audits check the fragments of a disk that sends digests.
 	firstUnixMs int64
 	// dueAt is the time of the next audit, and finalAt that of the last.
 	dueAt, finalAt time.Time
+	// isAudited means that the last audit has ended. The log cannot record that before Revision1.
+	isAudited bool
 }
 
 // runPromptAudits audits the disks that have been reopened since the shard last recorded their audit.
@@ -65,11 +67,9 @@ func (l *leader) findReopenings(previous map[uint32]*reopening) map[uint32]*reop
 		if found == nil {
 			found = &reopening{firstUnixMs: l.computeIssueTime(settings.ComputeRecentAge())}
 		}
-		if !topology.sendsDigests(disk.Id) {
-			found.firstUnixMs = 0
-		}
 		if found.openCount != disk.OpenCount {
 			found.openCount = disk.OpenCount
+			found.isAudited = false
 			found.dueAt = time.Now()
 			found.finalAt = time.Now().Add(settings.StageTimeout() * 3 / 2)
 		}
@@ -83,27 +83,34 @@ func (l *leader) auditReopenings(reopenings map[uint32]*reopening) error {
 	startTime := time.Now()
 	disks := diskSet{}
 	firstUnixMs := int64(protocol.MaxIssueUnixMs)
+	topology := l.topology.Load()
 	for diskID, reopened := range reopenings {
-		if !startTime.Before(reopened.dueAt) && !l.topology.Load().health[diskID].isUnreachable {
-			disks[diskID] = true
-			firstUnixMs = min(firstUnixMs, reopened.firstUnixMs)
+		if reopened.isAudited || startTime.Before(reopened.dueAt) || topology.health[diskID].isUnreachable {
+			continue
 		}
-	}
-	if len(disks) == 0 {
-		return nil
+		disks[diskID] = true
+		firstUnixMs = min(firstUnixMs, reopened.firstUnixMs)
+		if !topology.sendsDigests(diskID) {
+			firstUnixMs = 0
+		}
 	}
 	err := l.auditDisks(disks, firstUnixMs, l.promptAuditLimiter)
 	if err != nil {
 		return err
 	}
 	record := &protocol.RecordAudits{}
-	for diskID := range disks {
-		reopened := reopenings[diskID]
-		reopened.dueAt = reopened.finalAt
-		if !startTime.Before(reopened.finalAt) {
+	for diskID, reopened := range reopenings {
+		if disks[diskID] {
+			reopened.dueAt = reopened.finalAt
+			reopened.isAudited = !startTime.Before(reopened.finalAt)
+		}
+		if reopened.isAudited {
 			audited := &protocol.AuditedDisk{DiskId: diskID, OpenCount: reopened.openCount}
 			record.AuditedDisks = append(record.AuditedDisks, audited)
 		}
+	}
+	if len(record.AuditedDisks) == 0 {
+		return nil
 	}
 	return l.recordAudits(l.ctx, record)
 }
