@@ -34,6 +34,8 @@ type tieredServers struct {
 	isFull [3]atomic.Bool
 	// flashOnlyNames lists the servers without hard disks.
 	flashOnlyNames []string
+	// otherFlashBytes is the space that other files use on flash, by server name.
+	otherFlashBytes map[string]uint64
 }
 
 func (s *tieredServers) configureCluster(options *simcluster.Options) {
@@ -52,25 +54,28 @@ func (s *tieredServers) configureCluster(options *simcluster.Options) {
 	}
 	options.ConfigureEnvironment = func(name string, environment *node.Environment) {
 		if strings.HasPrefix(name, config.RoleStorage) {
-			environment.FS = tieredFS{Memory: environment.FS.(*filesystem.Memory), servers: s}
+			environment.FS = tieredFS{Memory: environment.FS.(*filesystem.Memory), servers: s, serverName: name}
 		}
 	}
 }
 
 type tieredFS struct {
 	*filesystem.Memory
-	servers *tieredServers
+	servers    *tieredServers
+	serverName string
 }
 
 func (f tieredFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage := vfs.DiskUsage{TotalBytes: hardDiskBytes}
 	class := placement.HardDisk
+	usedBytes := uint64(f.GetAllocatedBytes(path))
 	if path == flashPath {
+		usedBytes += f.servers.otherFlashBytes[f.serverName]
 		usage.TotalBytes = flashBytes
 		class = placement.Flash
 	}
 	if !f.servers.isFull[class].Load() {
-		usage.AvailBytes = usage.TotalBytes - min(uint64(f.GetAllocatedBytes(path)), usage.TotalBytes)
+		usage.AvailBytes = usage.TotalBytes - min(usedBytes, usage.TotalBytes)
 	}
 	return usage, nil
 }
@@ -192,5 +197,31 @@ func TestRepairAndRebalancingKeepTheClass(t *testing.T) {
 		}
 		require.Len(t, addedClasses, 2)
 		f.requireReadable()
+	})
+}
+
+// Flash that also holds the hard disks' indexes has few fragments, but no room for more.
+func TestRebalancingDoesNotRefillFlashThatDemotionEmpties(t *testing.T) {
+	servers := tieredServers{otherFlashBytes: map[string]uint64{"storage-1": flashBytes * 45 / 100}}
+	runWithCluster(t, servers.configureCluster, func(t *testing.T, f *fixture) {
+		countFlashObjects := func() (objectCount int) {
+			for key := range f.objects {
+				if f.listDisks(key)[0].Class == placement.Flash {
+					objectCount++
+				}
+			}
+			return objectCount
+		}
+		var unaffectedCount int
+		view, err := f.router.Refresh(t.Context())
+		require.NoError(t, err)
+		nodeID := view.NodeByName("storage-1").Id
+		for key := range f.objects {
+			if !slices.ContainsFunc(f.listDisks(key), func(disk *protocol.Disk) bool { return disk.NodeId == nodeID }) {
+				unaffectedCount++
+			}
+		}
+		time.Sleep(10 * repairDelay)
+		require.GreaterOrEqual(t, countFlashObjects(), unaffectedCount)
 	})
 }

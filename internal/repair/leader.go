@@ -24,6 +24,7 @@ type leader struct {
 	// A search for moved fragments is due while searchedEpoch, the map epoch that the last complete one
 	// was based on, is below diskChangeEpoch, at which a disk last failed, returned or was added.
 	searchedEpoch, diskChangeEpoch atomic.Uint64
+	rebalanceBackoff               rebalanceBackoff
 
 	mutex  sync.Mutex
 	report *protocol.RepairReport

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/curlew-genomics/cpstore/internal/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/placement"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/shard"
 )
@@ -27,9 +28,36 @@ const (
 	rebalanceRateShare = 0.1
 	// minMoveCostBytes charges small fragments for their messages and their log entry.
 	minMoveCostBytes = 128 << 10
+	// Flash that is used beyond this ratio is left to demotion. Demotion levels the free space, and a rebalance the
+	// bytes of fragments, so each would undo the other's moves on flash that also holds indexes.
+	maxRebalancedFlashRatio = flashTargetRatio - 0.05
+	// maxSkippedRebalanceCount is the most cycles that a shard skips after scans that found no move.
+	maxSkippedRebalanceCount = 63
 )
 
 var errRebalancingPaused = errors.New("rebalancing is paused")
+
+// rebalanceBackoff spaces the scans of a shard whose imbalance no valid move reduces. Only the rebalancer uses it.
+type rebalanceBackoff struct {
+	// diskChangeEpoch is the leader's at the latest cycle. A change ends the backoff.
+	diskChangeEpoch uint64
+	// skippedCount counts the cycles since the latest scan, up to skipLimit.
+	skippedCount, skipLimit int
+}
+
+// startCycle reports whether the cycle may scan. If so, it doubles the next pause, which a move resets.
+func (b *rebalanceBackoff) startCycle(diskChangeEpoch uint64) bool {
+	if b.diskChangeEpoch != diskChangeEpoch {
+		*b = rebalanceBackoff{diskChangeEpoch: diskChangeEpoch}
+	}
+	if b.skippedCount < b.skipLimit {
+		b.skippedCount++
+		return false
+	}
+	b.skippedCount = 0
+	b.skipLimit = min(2*b.skipLimit+1, maxSkippedRebalanceCount)
+	return true
+}
 
 func (s *Service) runRebalancer() {
 	limiter := rate.NewLimiter(0, protocol.MaxFragmentBytes)
@@ -59,6 +87,10 @@ func (t *topology) listUnbalancedTiers(isRebalancing bool) (tiers []map[uint32]f
 		class := protocol.DiskClass_DISK_CLASS_UNKNOWN
 		if t.picker.IsTiered() {
 			class = disk.Class
+		}
+		isNearTarget := float64(disk.FreeBytes) < (1-maxRebalancedFlashRatio)*float64(disk.CapacityBytes)
+		if (class == placement.Flash) && isNearTarget {
+			continue
 		}
 		if t.health[disk.Id] == (diskHealth{}) && disk.CapacityBytes > 0 {
 			disksByClass[class] = append(disksByClass[class], disk)
@@ -136,8 +168,13 @@ func (l *leader) rebalanceUntilDegraded(limiter *rate.Limiter) error {
 	if mayBeDegraded || l.hasUnconfirmedRecovery() {
 		return nil
 	}
+	mayScan := l.rebalanceBackoff.startCycle(l.diskChangeEpoch.Load())
+	if !mayScan {
+		return nil
+	}
 	err := l.rebalanceShard(ctx, limiter)
 	if (ctx.Err() != nil) || errors.Is(err, errRebalancingPaused) {
+		l.rebalanceBackoff.skipLimit = 0
 		err = nil
 	}
 	return err
@@ -177,11 +214,16 @@ func (l *leader) rebalanceTier(ctx context.Context, limiter *rate.Limiter, devia
 		}
 		for _, record := range records {
 			stripe := record.Stripe
-			if protocol.AttemptID(stripe.AttemptId).UnixMilli() > newestUnixMs || l.topology.Load().evaluateStripe(inspection{stripe: stripe}).unavailable != 0 {
+			if l.topology.Load().evaluateStripe(inspection{stripe: stripe}).unavailable != 0 {
 				continue
 			}
 			plan := l.planMove(stripe, excessBytes)
 			if plan == nil {
+				continue
+			}
+			l.rebalanceBackoff.skipLimit = 0
+			// All later stripes are recent too, so the unused plan's change to excessBytes affects no move.
+			if protocol.AttemptID(stripe.AttemptId).UnixMilli() > newestUnixMs {
 				continue
 			}
 			if err := limiter.WaitN(ctx, max(stripe.FragmentSize(), minMoveCostBytes)); err != nil {

@@ -365,3 +365,30 @@ func TestCheckCoversOpenUploads(t *testing.T) {
 		require.Zero(t, f.checkCluster(true).DegradedStripeCount)
 	})
 }
+
+func TestRebalanceWithoutValidMoveBacksOff(t *testing.T) {
+	// Every stripe has a fragment on each server, so the first server's disks stay emptier than the others.
+	const cycleInterval, cycleCount = 10 * time.Second, 16
+	configure := func(options *simcluster.Options) {
+		options.StorageCount = 6
+		options.ConfigureServer = func(server *config.Server) {
+			if server.Name == "storage-1" {
+				server.Disks = nil
+				for index := range 12 {
+					server.Disks = append(server.Disks, fmt.Sprint(simcluster.DataDirectory, "/disk-", index))
+				}
+			}
+		}
+		options.Settings.RepairDelay.Duration = cycleInterval
+	}
+	runWithCluster(t, configure, func(t *testing.T, f *fixture) {
+		time.Sleep(cycleCount*cycleInterval + time.Second)
+		scannedCount := f.sumRepairMetric("scanned_stripes")
+		require.NotZero(t, scannedCount)
+		require.Less(t, scannedCount, cycleCount*objectCount)
+
+		added := f.AddNode(config.RoleStorage)
+		time.Sleep(3 * cycleInterval)
+		require.NotZero(t, f.countReferences(added.Config.Name))
+	})
+}
