@@ -24,6 +24,8 @@ const (
 	rebuildTimeout = time.Minute
 	// minRebuildCostBytes is charged for a smaller fragment, whose cost is its messages, its sync and its log entry.
 	minRebuildCostBytes = 128 << 10
+	// yieldingRebuildCostBytes replaces it while clients compete for those processors and logs.
+	yieldingRebuildCostBytes = 512 << 10
 	// A server is busy if a rebuild would wait this long for repair_bytes_per_second, or this many are unfinished.
 	busyRebuildDelay = 500 * time.Millisecond
 	busyRebuildCount = 2 * maxActiveRebuildCount
@@ -31,19 +33,20 @@ const (
 
 // rebuilder serves REBUILD_FRAGMENTS. Its rate limit counts the bytes that it stages.
 type rebuilder struct {
-	router   *routing.Router
-	transfer *stripeio.Transfer
-	queue    *admission.Queue
-	limiter  *rate.Limiter
+	router        *routing.Router
+	transfer      *stripeio.Transfer
+	queue         *admission.Queue
+	limiter       *rate.Limiter
+	hasClientLoad func() bool
 
 	mutex sync.Mutex
 	// unfinishedCount counts the admitted rebuilds. Guarded by mutex, which also orders the reservations in limiter.
 	unfinishedCount int
 }
 
-func newRebuilder(router *routing.Router) *rebuilder {
+func newRebuilder(router *routing.Router, hasClientLoad func() bool) *rebuilder {
 	return &rebuilder{
-		router: router, transfer: stripeio.New(router), limiter: newByteLimiter(),
+		router: router, transfer: stripeio.New(router), limiter: newByteLimiter(), hasClientLoad: hasClientLoad,
 		queue: &admission.Queue{
 			Description: "rebuilds", MaxActiveCount: maxActiveRebuildCount,
 			MaxQueuedCount: maxQueuedRebuildCount, MaxDelay: rebuildTimeout,
@@ -93,9 +96,9 @@ func (r *rebuilder) admitRebuild(request *protocol.RebuildFragmentsRequest) (del
 		maxDelay = busyRebuildDelay
 		maxCount = busyRebuildCount
 	}
+	costBytes := r.computeCostBytes(request)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	costBytes := max(request.Stripe.FragmentSize(), minRebuildCostBytes)
 	// Only the first fragment counts, since several can exceed the burst of an idle server.
 	delaySeconds := (float64(costBytes) - r.limiter.Tokens()) / float64(r.limiter.Limit())
 	if (delaySeconds > maxDelay.Seconds()) || (r.unfinishedCount >= maxCount) {
@@ -108,6 +111,18 @@ func (r *rebuilder) admitRebuild(request *protocol.RebuildFragmentsRequest) (del
 		delay = r.limiter.ReserveN(time.Now(), costBytes).Delay()
 	}
 	return delay, nil
+}
+
+// computeCostBytes returns the charge for each fragment of request. A rebuild yields to clients
+// unless its stripe lacks several fragments or has none to spare.
+func (r *rebuilder) computeCostBytes(request *protocol.RebuildFragmentsRequest) int {
+	stripe := request.Stripe
+	parityCount := len(stripe.DiskIds) - int(stripe.DataFragmentCount)
+	isUrgent := (len(request.FragmentIndexes) > 1) || (parityCount == 1)
+	if !isUrgent && r.hasClientLoad() {
+		return max(stripe.FragmentSize(), yieldingRebuildCostBytes)
+	}
+	return max(stripe.FragmentSize(), minRebuildCostBytes)
 }
 
 func (r *rebuilder) finishRebuild() {

@@ -80,7 +80,8 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 	if options.WallClock == nil {
 		options.WallClock = time.Now
 	}
-	s := &Server{options: options, rebuilder: newRebuilder(options.Router), copies: newCopyQueue()}
+	s := &Server{options: options, copies: newCopyQueue()}
+	s.rebuilder = newRebuilder(options.Router, options.Server.HasClientLoad)
 	s.startTime = time.Now()
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	s.diskChanges = make(chan struct{}, 1)
