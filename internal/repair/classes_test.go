@@ -221,7 +221,7 @@ func TestRebalancingDoesNotRefillFlashThatDemotionEmpties(t *testing.T) {
 				unaffectedCount++
 			}
 		}
-		time.Sleep(10 * repairDelay)
+		time.Sleep(5 * repairDelay)
 		require.GreaterOrEqual(t, countFlashObjects(), unaffectedCount)
 	})
 }
