@@ -94,3 +94,21 @@ Each row is another cluster. Only the last has all the changes above.
 
 What remains: staging waits for the slowest of its fsyncs, with a p99 of 37 to 70 ms, and the floor has no disk. Applying entries is still 23 to 30% of
 a metadata server's CPU, and about a third of that reads a key's previous version.
+
+## The cost on one saturated machine
+
+An idle 32-core VM, closed loops, three alternating runs of `26505b8` without and with these changes. `peak` ran for 8 s on tmpfs, and
+`test/metadataload` for 3 s on 1.2 million keys, so neither is a steady state.
+
+| | Without | With |
+|---|---|---|
+| `peak`, ops/s | 27,330; 34,841; 37,331 | 28,418; 33,747; 36,520 |
+| CPU per operation, µs | 864; 743; 724 | 888; 795; 769 |
+| Put p99, ms | 40; 29; 22 | 53; 45; 37 |
+| Get p99, ms | 20; 18; 17 | 15; 15; 14 |
+| Metadata alone, loading, 1,000 commits/s | 128; 152; 132 | 111; 102; 99 |
+| Zipf keys, 1,000 commits/s + 1,000 lookups/s | 94 + 215; 102 + 232; 109 + 250 | 88 + 229; 103 + 259; 102 + 266 |
+| Uniform keys | 75 + 166; 85 + 179; 91 + 196 | 51 + 140; 57 + 165; 60 + 165 |
+
+The causes were not isolated. The smaller memtables and the additional sublevels probably cost the commits. In `peak`, the spacing of log
+writes may apply, because queueing lengthens the round trip on loopback. Builds without it, or with lookups that wait, were within the noise on five shared cores.
