@@ -306,6 +306,10 @@ func (c *testCluster) propose(host *Host, groupID uint32, size int) error {
 	if err != nil {
 		return err
 	}
+	if c.getHost(host.nodeID.Load()) != host {
+		// A crashed host runs until it is closed, on a file system that the crash has replaced.
+		return newOutcomeUnknownError(groupID, "the host crashed")
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	position := result.(uint64)

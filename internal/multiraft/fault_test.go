@@ -51,16 +51,39 @@ func TestRandomFaults(t *testing.T) {
 	for seed := range seedCount {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runRandomFaults(t, seed) })
+			synctest.Test(t, func(t *testing.T) { runRandomFaults(t, seed, false) })
+		})
+		t.Run(fmt.Sprintf("seed=%d,stalls", seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { runRandomFaults(t, seed, true) })
 		})
 	}
 }
 
+// stallLogWrites delays some log writes and flushes the database meanwhile, so that a leader's gets ahead of its log.
+func (node *testNode) stallLogWrites() {
+	node.onOperation.Store(new(func(operation errorfs.Op) error { //nolint:unparam // The hook's type.
+		host := node.host.Load()
+		if (host == nil) || !isLogWrite(operation) || (rand.IntN(10) > 0) {
+			return nil
+		}
+		time.Sleep(rand.N(300 * time.Millisecond))
+		_ = host.flushDatabase() // It may fail while the host closes.
+		time.Sleep(rand.N(500 * time.Millisecond))
+		return nil
+	}))
+}
+
 // runRandomFaults draws the faults from seed. Goroutine scheduling and the network are not seeded.
-func runRandomFaults(t *testing.T, seed uint64) {
+func runRandomFaults(t *testing.T, seed uint64, hasStalls bool) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	voterCount := 3 + 2*int(seed%2)
 	c := startCluster(t, voterCount+1, voterCount, 3)
+	if hasStalls {
+		for _, node := range c.nodes {
+			node.stallLogWrites()
+		}
+	}
 	voters := makeReplicaIDs(1, 2, 3, 4, 5)[:voterCount]
 	stopClients := c.startClients(8)
 	defer stopClients()
