@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-genomics/cpstore/test/faults/diskfault"
 	"github.com/curlew-genomics/cpstore/test/faults/netfault"
 	"github.com/curlew-genomics/cpstore/test/faults/workload"
+	"github.com/curlew-genomics/cpstore/test/history"
 )
 
 // plansByKind holds every kind of fault.
@@ -333,10 +334,31 @@ func (f *fault) planDiskErrors(change func(*rules)) {
 func (f *fault) planFullDisk() {
 	if f.random.IntN(2) == 0 {
 		f.planDiskErrors(func(r *rules) { r.Disk.IsFull, r.Disk.IsWriteRefused = true, true })
+		// An election that is already under way needs a quorum that can write.
+		if (len(f.targets) <= int(f.settings.ReplicaCount/2)) && !slices.ContainsFunc(f.hosts, (*host).isDamaged) {
+			f.requireLookups()
+		}
 		return
 	}
 	targets := f.pickTargets(diskRoles...)
 	f.inject = func() error { return f.addRules(targets, func(r *rules) { r.Disk.IsFull = true }) }
+	f.requireLookups()
+}
+
+// requireLookups makes a planned fault last until every shard has answered a lookup, if its round has no other fault.
+func (f *fault) requireLookups() {
+	if f.roundFaultCount > 1 {
+		return
+	}
+	inject := f.inject
+	f.inject = func() error {
+		err := inject()
+		f.addUndo(func() error {
+			f.waitUntil(history.Progress, recoveryTimeout, f.prober.readEachShard)
+			return nil
+		})
+		return err
+	}
 }
 
 func (f *fault) planSlowDisk() {

@@ -43,10 +43,19 @@ func (f *fault) planClockOffset(magnitude time.Duration) {
 	}
 }
 
-func (r *run) recordRemovedDisks(clusterMap *protocol.ClusterMap) {
+// diskOpening distinguishes the replacements of a disk that has returned in between.
+type diskOpening struct {
+	diskID    uint32
+	openCount uint64
+}
+
+func (r *run) recordDiskTimes(clusterMap *protocol.ClusterMap) {
 	for _, disk := range clusterMap.Disks {
 		if disk.State == protocol.State_STATE_REMOVED {
 			r.diskRemovalTimes.LoadOrStore(disk.Id, time.Now())
+		}
+		if disk.IsReplaced {
+			r.diskReplacementTimes.LoadOrStore(diskOpening{disk.Id, disk.OpenCount}, time.Now())
 		}
 	}
 }
@@ -60,7 +69,9 @@ func (r *run) mayHaveDrainedDisk(since time.Time) bool {
 		if isRecorded {
 			return removalTime.(time.Time).After(since)
 		}
-		return disk.IsReplaced || disk.State >= protocol.State_STATE_DRAINING
+		replacementTime, isRecorded := r.diskReplacementTimes.Load(diskOpening{disk.Id, disk.OpenCount})
+		wasReplacedEarlier := isRecorded && replacementTime.(time.Time).Before(since)
+		return (disk.IsReplaced && !wasReplacedEarlier) || (disk.State >= protocol.State_STATE_DRAINING)
 	})
 }
 

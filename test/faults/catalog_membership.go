@@ -149,8 +149,8 @@ func (f *fault) planReplicaMoves(losesServer bool) {
 // delay the links and make them deliver in bursts, so that other messages fall between and on the phases of a step.
 func (f *fault) addStepOutages(stepName string) error {
 	probability := pickElement(f.random, 0.5, 2.0/3, 2.0/3, 0.8)
-	// The first link-wide outage at stepName would keep the other groups from reaching that step.
-	isLinkWide := (f.random.IntN(4) == 0) && (stepName == "")
+	// The first link-wide outage at stepName keeps the other groups from reaching that step, so it is rare.
+	isLinkWide := (f.random.IntN(4) == 0) && ((stepName == "") || (f.random.IntN(4) == 0))
 	hasDelays := stepName != "" || f.random.IntN(4) == 0
 	servers := f.listHosts(config.RoleMetadata)
 	for _, receiver := range servers {
@@ -188,7 +188,11 @@ func (f *fault) loseServerAtStep(lost *host, stepName string) error {
 		f.countAction("server lost at step " + stepName)
 	}
 	// The other groups reach the step meanwhile, a few snapshots at a time. Their first outages end after 3 s.
-	time.Sleep(drawLogUniform(f.random, 1500*time.Millisecond, 3*time.Second))
+	delay := drawLogUniform(f.random, 1500*time.Millisecond, 3*time.Second)
+	if f.random.IntN(16) == 0 {
+		delay = drawLogUniform(f.random, 500*time.Millisecond, 1500*time.Millisecond)
+	}
+	time.Sleep(delay)
 	f.logger.Info("lose server", "node", lost.Name)
 	return f.loseServers([]*host{lost})
 }

@@ -129,6 +129,14 @@ func (p *prober) writeEachShard(ctx context.Context) error {
 	return p.runForEachShard(func(shardID int) error { return p.writeShard(ctx, shardID, 1) })
 }
 
+// readEachShard returns nil if every shard has answered a lookup.
+func (p *prober) readEachShard(ctx context.Context) error {
+	return p.runForEachShard(func(shardID int) error {
+		_, err := p.store.Stat(ctx, probeBucketName, p.probes[shardID].key)
+		return err
+	})
+}
+
 // writeStripe returns nil if it has committed a stripe of k+m fragments.
 func (p *prober) writeStripe(ctx context.Context) error {
 	sizeBytes := int(p.settings.InlineLimit) + int(p.settings.DataFragments)*int(p.settings.MinFragmentSize)

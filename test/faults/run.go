@@ -57,6 +57,8 @@ type run struct {
 
 	// diskRemovalTimes maps a disk ID to the time.Time at which a status first showed it as removed.
 	diskRemovalTimes sync.Map
+	// diskReplacementTimes maps a diskOpening to the time.Time at which a status first showed it as replaced.
+	diskReplacementTimes sync.Map
 
 	faultCountsMutex sync.Mutex
 	faultCounts      map[string]int
@@ -117,7 +119,7 @@ func (r *run) waitUntilHealthy(operate func(*admin.Status)) bool {
 		}
 		firstEpoch = cmp.Or(firstEpoch, status.Epoch)
 		moveCount = countReplicasAddedAfter(firstEpoch, status.Details.Map)
-		r.recordRemovedDisks(status.Details.Map)
+		r.recordDiskTimes(status.Details.Map)
 		if status.UnderReplicatedShardCount > 0 || status.DownNodeCount > 0 || status.Capacity.OfflineDiskCount > 0 || status.Repair.DrainingDiskCount > 0 {
 			return fmt.Errorf("%d groups are under-replicated, %d nodes are down, %d disks are offline and %d are draining",
 				status.UnderReplicatedShardCount, status.DownNodeCount, status.Capacity.OfflineDiskCount, status.Repair.DrainingDiskCount)
