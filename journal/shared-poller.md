@@ -33,7 +33,19 @@ The simulated network has no descriptors, so only `poller_linux_test.go` and the
 | Before (`7b490c0`) | 36,984; 36,667; 41,345 | 715; 729; 671 | 407; 414; 375 | 132; 133; 118 | 196; 203; 186 | 7.6 |
 | Poller | 39,420; 43,335; 45,559 | 570; 553; 540 | 292; 281; 274 | 132; 124; 121 | 175; 169; 165 | 2.4 |
 
-Each of these was added to the poller alone, in the same rounds. All lie 2% to 6% below it and overlap each other, so none was kept.
+Profiles of the same load, on 32 cores that other work kept about half busy. Each cell is before; after, in µs per operation at 18,700 and 18,200 ops/s.
+
+| | Clients | Metadata | Storage |
+|---|---|---|---|
+| Go scheduler, futexes and epoll | 136; 45 | 23; 21 | 44; 35 |
+| TCP | 90; 93 | 30; 32 | 54; 55 |
+| Files, other system calls and page faults | 18; 13 | 14; 17 | 65; 57 |
+| Allocation and garbage collection | 47; 33 | 16; 16 | 12; 9 |
+| Raft, the shards and Pebble | | 68; 63 | 2; 2 |
+| Checksums, coding, copies and content | 45; 37 | 4; 4 | 5; 4 |
+| Other Go code | 136; 113 | 21; 18 | 59; 48 |
+
+Each of these was added to the poller alone, in the first table's rounds. All lie 2% to 6% below it and overlap each other, so none was kept.
 
 | Variant | ops/s | Machine CPU |
 |---|---|---|

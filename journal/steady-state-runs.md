@@ -18,6 +18,20 @@ against 159 ms in v0.1.0.
 **CPU per operation was to fall by a quarter, and it rose.** In those two pairs on tmpfs, the clients save about 30 µs and the rest of the machine uses about 52 µs
 more. No profile was taken, so the cause is unknown.
 
+After [the shared poller](shared-poller.md) and other changes, on tmpfs only:
+
+| `peak` | ops/s | CPU µs/op (clients') | Put; get p99, ms | `netfloor`, µs/op with 32; 1 processors | vCPU wait, s |
+|---|---|---|---|---|---|
+| `9c4cb00` | 32,346 | 728 (425) | 33.5; 19.5 | | 33 |
+| `9a87829` | 36,913 | 617 (291) | 27.8; 12.0 | 411; 233 | 41 |
+| `9c4cb00` | 33,625 | 691 (434) | 26.9; 20.4 | | 34 |
+| `9a87829` | 41,623 | 578 (269) | 27.1; 10.6 | 393; 226 | 4 |
+| `9c4cb00` | 37,237 | 677 (412) | 25.0; 17.7 | | 3 |
+| `9a87829` | 44,067 | 553 (259) | 23.7; 10.2 | 383; 219 | 1 |
+
+The machine outside the clients still uses 23 to 52 µs more than with v0.1.0. The poller's runs of 4 s had a put p99 of 15 to 18 ms; whether their length, their
+4,000 keys or a later commit explains the difference was not isolated.
+
 | `contention` | One writer: swaps/s | CPU µs/swap | 500 writers: swaps/s | Losing puts/s | Their p99, ms | Swaps per writer | vCPU wait, s |
 |---|---|---|---|---|---|---|---|
 | `9c4cb00` | 586 | 3,240 | 173 | 44,575 | 29 | 3 to 21 | 78 |
