@@ -62,6 +62,8 @@ seconds with 15 MiB of growth in two minutes, instead of 18. The p99 of that pai
 | Lookups do not wait for the applier: p99 through a follower, one key with 3,000 commits/s, two runs, ms | 19 to 25 | 16 to 20 |
 | The same in simulation, during an entry of 150 ms | 142 ms | 4 ms |
 | A commit does not wait for the leader's fsync: simulation, with an fsync of 300 ms | 300 ms | no wait |
+| The same in `BenchmarkOpenLoop` at 3,000 commits/s, three hosts on one disk: p99 of five alternating runs, ms | 8.0 to 13.4 | 6.3 to 15.4, no gain |
+| The same, with a delay of 40 ms injected into one in 1,000 log writes of each host | 36 to 41 | 9 to 19 |
 | Four processors on a two-core storage server: staging of 64 KiB, p50; p99, ms | 22; 58 | 17; 49 |
 
 Routes now count a server with a long replication delay as busier. A machine that lost 35% of its time answered 17% of three servers' lookups.
