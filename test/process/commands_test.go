@@ -166,7 +166,8 @@ func TestBenchWorkloads(t *testing.T) {
 		"large":       "--keys 2 --size 20MiB --concurrency 2 --stream-size 40MiB",
 		"range":       "--keys 2 --size 20MiB --concurrency 4",
 		"contention":  "--concurrency 50",
-		"publish":     "--concurrency 10 --rate 20 --duration 2s --clients 3",
+		// The concurrency exceeds the number of arrivals, about 40, so no latency can leave one unsent.
+		"publish": "--concurrency 100 --rate 20 --duration 2s --clients 3",
 	}
 	for protocolName, protocolFlags := range map[string]string{"native": "", "s3": "--s3-endpoints " + cluster.S3Endpoints[0]} {
 		for _, workload := range bench.ListWorkloads() {
