@@ -6,6 +6,7 @@ run:
     - clients
     - devices
     - release
+    - soak
     - upgrade
 
 linters:

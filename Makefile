@@ -43,7 +43,7 @@ compare: build .tools/peers
 
 # Takes 21 minutes and 21 GB in TMPDIR. journal/tail-latency.md describes this target and the next.
 soak:
-	go test -count 1 -timeout 45m -v ./test/soak -soak.duration 20m
+	go test -tags soak -count 1 -timeout 45m -v ./test/soak
 
 # Takes about 30 minutes. BENCH selects benchmarks, as in BENCH=NoisyClient.
 latency:

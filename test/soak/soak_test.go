@@ -1,3 +1,5 @@
+//go:build soak
+
 // Package soak runs a cluster of real processes at the default timers, under load and with writers that are killed.
 // It checks when the space of aborted writes returns, and that memory and disk usage level off.
 package soak
@@ -22,7 +24,7 @@ import (
 )
 
 var (
-	duration = flag.Duration("soak.duration", 0, "how long the load lasts, at least 15m; 0 skips the test")
+	duration = flag.Duration("soak.duration", 20*time.Minute, "how long the load lasts, at least 15m")
 	rate     = flag.Int("soak.rate", 1500, "operations per second; 1,500 need about 21 GB in TMPDIR")
 )
 
@@ -42,11 +44,7 @@ const (
 
 var roles = []string{"metadata", "storage", "gateway"}
 
-func TestMain(m *testing.M) {
-	if flag.Parse(); *duration > 0 {
-		os.Exit(testcluster.Main(m))
-	}
-}
+func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
 
 // abortedWrite is a write whose client died or gave up before the commit.
 type abortedWrite struct {
