@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Runs the fault harness for many seeds in parallel, and prints the totals. docs/testing.md lists the variables.
+# shellcheck disable=SC2317 # xargs calls the exported functions.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 core_count=$(nproc)
