@@ -60,8 +60,36 @@ Reproduced in simulation with 171 fragments of 3 MiB at 1 MiB/s. The first guess
    3 s timeout, some several times. That delayed every map change, not only repairs.
 2. Each metadata server knows only its own rebuilds. Those that chose the same target left it one per 3 s, while other servers were idle.
 
+## Shorter index entries
+
+A batch wrote 2,880 rows in one entry. By calculation a smaller batch helps little: 512 stripes still touch 2,470 disks. So a batch now takes 8 entries,
+each for an eighth of the disks, and each reads the attempts again. With 100,000 8+3 stripes, in one run each, an entry went from 12.8 to 3.1 ms,
+and the total from 6.3 to 12.3 µs per stripe.
+
+## Foreground latency during a repair
+
+Small rebuilds cost processor time and log entries, not bytes. The table gives the get p99 during a repair as a multiple of that before it, by the minimum
+charge per fragment. The runs alternated, in the setup of `docs/repair.md`, at a load average of up to 210, so single runs are noisy.
+
+| Charge | Rebuilds a second | 2,000 ops/s | 3,000 ops/s |
+|---|---|---|---|
+| 128 KiB | 2,600 to 3,500 | 4.7, 3.1, 4.1 | 4.6, 4.7, and a run with a p99 of 383 ms before the repair |
+| **512 KiB while the server has clients** | 890 | 1.3, 1.4, 3.1 | 1.6, 3.7, 1.6 |
+| 1 MiB likewise | 400 to 450 | | 1.2, 0.8, 7.6 |
+
+At 512 KiB, 240 loaded servers may rebuild 30,000 small fragments a second, so a disk of 40 million takes at least 22 min, and a server 4.4 h.
+A share of time, as on hard disks, was rejected by calculation: a rebuild that waits 30 ms for its sources uses no processor meanwhile.
+
+## Found in review
+
+- One shard that was down or not yet indexed filled a disk's backlog of digests and stopped its audit for all shards.
+- Each round sent the whole backlog again, and the collector's aborts waited for it: 3.5 min for 500 pages at a round trip of 0.4 s.
+- The pass over recent fragments followed new writes, so it could not end above 410 fragments a second.
+- Below revision 1, the audit of a reopened disk was repeated without end, since only the log recorded its completion.
+- The rebalancer refilled flash that demotion emptied, if other files used part of it.
+
 ## Open
 
-The foreground p99 during a repair could not be judged on the shared machine. With 13 processes on 8 shared cores and 2,900 small rebuilds a second, the quietest
-run's get p99 per second went from about 10 ms to 23-53 ms before these changes, and to 33-70 ms after. At a `repair_rate` of 8 MiB/s it was 9-16 ms.
-The other two runs of each had spikes above 100 ms, some before the repair.
+- A rebalance scans each shard twice per cycle, since the index has no sizes. It backs off only when it finds no move.
+- Demoting an 8+3 stripe writes 44 change rows, and a server compacts about 25,000 a second at most. Demotion that stays above
+  about 570 stripes a second per metadata server therefore outruns the compaction, by calculation, and slows its own scans.
