@@ -3,6 +3,7 @@ package scheduler_test
 import (
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -65,12 +66,17 @@ func TestReadySocketWaitsForFewBlocks(t *testing.T) {
 			}
 		})
 	}
-	for range exchangeCount {
+	blockCounts := make([]int64, exchangeCount)
+	for index := range exchangeCount {
 		// With one processor, the write follows the reader's wait.
 		go writer.WriteString("a") //nolint:errcheck // The read would block.
 		_, err := reader.Read(make([]byte, 1))
 		require.NoError(t, err)
+		blockCounts[index] = blockCount.Swap(0)
 	}
-	assert.Positive(t, blockCount.Load())
-	assert.Less(t, blockCount.Load(), int64(4*exchangeCount))
+	slices.Sort(blockCounts)
+	assert.Positive(t, blockCounts[exchangeCount-1])
+	// If the kernel preempts a thread inside the read or the write, another thread runs blocks for that whole time.
+	// So the limit applies to the 90th percentile, which such an exchange does not change.
+	assert.Less(t, blockCounts[exchangeCount*9/10], int64(4), blockCounts)
 }
