@@ -274,6 +274,8 @@ func (n *testNode) start() error {
 	})
 	t.Cleanup(n.stop)
 	time.Sleep(2 * time.Second)
+	// The server's tickers fire at this same instant, and their work would race with the caller's first request.
+	synctest.Wait()
 	return err
 }
 
