@@ -144,6 +144,8 @@ func TestReadSelectsBlocks(t *testing.T) {
 
 func TestSmallWriteOvertakesQueuedLargeWrites(t *testing.T) {
 	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		// This creates the segment, so the held sync is a commit's and not the directory's.
+		writeEach(t, store, newFragment(1001, 100))
 		release := holdSegmentSyncs(memory)
 		large, completed := newFragment(0, protocol.MaxFragmentBytes), make(chan int, 100)
 		queuedCount := 0
@@ -164,6 +166,8 @@ func TestSmallWriteOvertakesQueuedLargeWrites(t *testing.T) {
 			assert.NoError(t, err)
 			completed <- 100
 		})
+		// After a sync of zero duration the next two commits would run in parallel, and end in any order.
+		time.Sleep(time.Millisecond)
 		release()
 		require.Equal(t, []int{len(large.Data), 100}, []int{<-completed, <-completed})
 	})
