@@ -61,6 +61,9 @@ func TestAbortedWriteIsReclaimedDespiteRestartsOfOneServer(t *testing.T) {
 
 // Aborted and committed fragments of the smallest striped size alternate in each segment.
 func TestSmallAbortedWritesBetweenCommittedOnesAreReclaimed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes 5 minutes under the race detector")
+	}
 	t.Parallel()
 	for _, size := range []int{4097, 66_000} {
 		var allocatedBytes [2]int64
