@@ -154,9 +154,15 @@ func TestOldestObjectsMoveToHardDisksOfTheSameServers(t *testing.T) {
 			require.Equal(t, flashDisks[index+1].NodeId, disk.NodeId)
 		}
 		f.requireReadable()
-		result := f.checkCluster(true)
-		require.Zero(t, result.DegradedStripeCount)
-		require.Zero(t, result.OrphanFragmentCount)
+		require.Zero(t, f.checkCluster(true).DegradedStripeCount)
+		// Single stripes still move, and their sources are orphans for a few seconds after their lease.
+		f.WaitUntil(15*time.Second, func() error {
+			orphanCount := f.checkCluster(false).OrphanFragmentCount
+			if orphanCount > 0 {
+				return fmt.Errorf("%d fragments are orphans", orphanCount)
+			}
+			return nil
+		})
 	})
 }
 
