@@ -38,7 +38,7 @@ type experiment struct {
 }
 
 func main() {
-	e := &experiment{cluster: devcluster.NewOptions(), hardDiskSize: 16 << 30, flashSize: 3 << 30}
+	e := &experiment{cluster: devcluster.NewOptions(), hardDiskSize: 16 << 30, flashSize: 4 << 30}
 	e.cluster.GatewayCount = 0
 	settings := &e.cluster.Settings
 	pflag.StringVar(&e.executable, "cpstore", "bin/cpstore", "the binary to run")

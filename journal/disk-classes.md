@@ -1,0 +1,54 @@
+# Flash beside hard disks
+
+## Problem
+
+A server's share of the peak is 1,250 fragment reads and 830 fragment writes a second, and its twelve hard disks have 1,440 seeks.
+On modelled disks without a flash class, `peak-cold` kept them 99% busy, with a put p99 of 4.1 s and a get p99 of 1.6 s.
+
+## The model
+
+blkio throttling was rejected without a trial: below its limit it adds no latency, and it does not tell a seek from a sequential
+request. A FUSE file below a loop device sees all I/O of ext4. It showed that an appending `fdatasync` costs three seeks, not one:
+fio makes 38 a second, and writes 83 MiB/s with 4 MiB for each sync and 117 MiB/s with 16 MiB.
+
+## Decisions
+
+| Topic | Chosen | Rejected, by calculation |
+|---|---|---|
+| Unknown class | A third value that takes everything | Counting it as a hard disk would demote data during the upgrade of a cluster with flash only. virtio reports flash as rotational. |
+| Unit of demotion | A stripe: up to 40,000 log entries a second in the fleet | A fragment, chosen by its server: 200,000 |
+| Copying | One request per 8 MiB, read locally | The rebuild request: nine messages for each stripe, and a sync for each fragment |
+| Rate | Proportional to the excess above 70% | Two thresholds: a move frees space only a read lease later, so they overshoot |
+| Old hot objects | The page cache | Promotion needs read counts at the shard leaders |
+| External index | Checkpoint IDs on the hard disk | An ID per opening misses a hard disk that is restored from a copy of the same run |
+
+Not built: moving only the m parity fragments first. Flash would serve the reads of 2.5 times as many objects, for twice the log entries.
+
+## What each change gained
+
+| Change | Without | With |
+|---|---|---|
+| Hard disks report their queue length; get p50 and p99 at 45% use | 16.6; 54.8 ms | 11.3; 21.4 ms |
+| The same, with 3,120 gets/s offered to 60 disks | 1,616/s, the rest refused | 3,096/s |
+| Writeback starts during the copy of a long commit; puts on three disks and busy cores, two runs | 159 and 161 MiB/s | 217 and 238 MiB/s |
+| That, and large garbage waits too; puts on eleven disks | 802 MiB/s | 955 MiB/s |
+
+The readahead of whole fragments was not measured alone. By calculation, the client's reads of 1 MiB reach 44% of a disk's
+bandwidth, and reads of 4 MiB 76%.
+
+## Runs of `peak-cold` for 5 minutes
+
+| Commit | Flash per server | Beside it | Reads from hard disks | Put; get p99, ms | Refusals in the warm-up |
+|---|---|---|---|---|---|
+| `b162615` | 3 GiB | another cluster | about 41% | 33; 30 | 21,767 |
+| `b162615` | 4 GiB | an overloaded cluster | about 23% | 86; 60 | 0 |
+| `4d73f16` | 4 GiB | nothing | 24% | 12; 15 | 0 |
+
+Running two clusters at once was a mistake: the processors waited 928 s and 476 s for their host, against 49 s in the last run.
+So the gain of the one relevant fix in between is unknown. `preadv2` with `RWF_NOWAIT` was assumed to touch only the page cache, but
+it submits the read on a miss, on the connection's goroutine. `cachestat` now precedes it.
+
+## Wrong guess
+
+Fragmentation from large holes was suspected of limiting large gets. Deferring those holes left them at 1,060 MiB/s. The disks read
+1,150 MiB/s at 95% use; the 8% that reach no client are probably hedged reads and evicted readahead.
