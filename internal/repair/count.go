@@ -79,6 +79,7 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 		return isAdopting || summary.referencedDisks[diskID]
 	})
 	l.updateReport(func(report *protocol.RepairReport) {
+		l.recountRenewedSuspectsLocked(summary.suspectDisks)
 		report.DegradedStripeCount = summary.degradedCount
 		report.UnreadableStripeCount = summary.unreadableCount
 		report.DrainedDiskIds = drainedDiskIDs

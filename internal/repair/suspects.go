@@ -61,6 +61,18 @@ func (l *leader) takeReachableSuspects() diskSet {
 	return taken
 }
 
+// recountRenewedSuspectsLocked invalidates a count that found only countedDisks suspect, if an audit has meanwhile
+// found damage on another reachable one. The count may already have passed that fragment.
+func (l *leader) recountRenewedSuspectsLocked(countedDisks diskSet) {
+	health := l.topology.Load().health
+	for diskID := range l.suspectDisks {
+		if !countedDisks[diskID] && !health[diskID].isUnreachable {
+			l.invalidateCountLocked()
+			return
+		}
+	}
+}
+
 // listClearedDisks returns the disks that are suspect only in the log. No count may be scanning.
 func (l *leader) listClearedDisks() (diskIDs []uint32) {
 	l.mutex.Lock()
