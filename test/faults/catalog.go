@@ -59,6 +59,8 @@ var plansByKind = map[string]func(*fault){
 	"torn-writes":         func(f *fault) { f.planBadWrites(func(r *rules) { r.Disk.TornWriteProbability = 0.1 }) },
 	"failed-fsync":        func(f *fault) { f.planDiskErrors(func(r *rules) { r.Disk.IsSyncFailing = true }) },
 	"full-disk":           (*fault).planFullDisk,
+	"unwritable-disks":    (*fault).planUnwritableDisks,
+	"maintenance":         (*fault).planMaintenance,
 	"slow-disk":           (*fault).planSlowDisk,
 }
 

@@ -14,6 +14,9 @@ import (
 // diskPickupTime is how long a running server may take to serve a disk that has returned.
 const diskPickupTime = 3 * time.Second
 
+// hangDetectionTime exceeds the time after which a server treats a disk as hung.
+const hangDetectionTime = 10 * time.Second
+
 // markImpairedUntilPickup is markImpaired for a fault that ends without a restart.
 func (f *fault) markImpairedUntilPickup(hosts ...*host) {
 	f.markImpaired(hosts...)
@@ -86,10 +89,9 @@ func (f *fault) planBadSectors() {
 
 // planHungDisk blocks the writes of one disk on each target, and half of the time also its reads.
 func (f *fault) planHungDisk() {
-	const detectionTime = 10 * time.Second
 	targets := f.pickTargets(config.RoleStorage)
 	areReadsHung := f.random.IntN(2) == 0
-	f.duration += pickElement(f.random, 0, detectionTime)
+	f.duration += pickElement(f.random, 0, hangDetectionTime)
 	f.inject = func() (err error) {
 		f.markImpairedUntilPickup(targets...)
 		for _, target := range targets {

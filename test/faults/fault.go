@@ -19,6 +19,8 @@ type fault struct {
 	// delay and duration place the fault in its round.
 	delay, duration time.Duration
 	targets         []*host
+	// isExclusive makes the fault the only one of its round. Its plan function must have no side effect.
+	isExclusive bool
 	// prepare runs before the round. A nil inject means that the fault is not possible now.
 	prepare, inject func() error
 	// undoSteps run in reverse order.

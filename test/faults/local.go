@@ -83,7 +83,7 @@ func runWithFaults(ctx context.Context, target cluster, options Options, maxShor
 		return Report{}, err
 	}
 	defer n.prober.store.Close()
-	if err := n.startWorkload(options); err != nil {
+	if err := n.startWorkload(ctx, options); err != nil {
 		return Report{}, err
 	}
 	defer n.workload.Close()
@@ -108,7 +108,7 @@ func runWithFaults(ctx context.Context, target cluster, options Options, maxShor
 	return report, ctx.Err()
 }
 
-func (n *nemesis) startWorkload(options Options) (err error) {
+func (n *nemesis) startWorkload(ctx context.Context, options Options) (err error) {
 	var gatewayAddresses []string
 	for _, server := range n.cluster.machines {
 		n.hosts = append(n.hosts, newHost(server.getConfig(), server, server.setRules))
@@ -121,10 +121,24 @@ func (n *nemesis) startWorkload(options Options) (err error) {
 		injectors[name] = newInjector(nil)
 		n.hosts = append(n.hosts, newHost(config.Server{Name: name, Role: roleClient}, nil, injectors[name].setRules))
 	}
+	clientNames := listClientNames(clientCount)
+	var secondKey admin.Key
+	if options.hasDirectClient() {
+		clientNames = append(clientNames, directClientName)
+		secondKey, err = admin.CreateKey(ctx, n.router, directClientName, true, nil)
+		if err != nil {
+			return err
+		}
+	}
 	n.workload, err = workload.Start(workload.Options{
-		Seed: options.Seed, Bucket: bucketName, ClientNames: listClientNames(clientCount), Settings: n.settings,
+		Seed: options.Seed, Bucket: bucketName, ClientNames: clientNames, Settings: n.settings,
 		NewClientConfig: func(name string) client.Config {
 			clientConfig := n.cluster.newClientConfig(name)
+			if name == directClientName {
+				clientConfig.AccessKey = secondKey.ID
+				clientConfig.SecretKey = secondKey.Secret
+				return clientConfig
+			}
 			clientConfig.Dial, clientConfig.WallClock = injectors[name].links.Wrap(n.cluster.getNetwork(name)).Dial, injectors[name].readWallClock
 			return clientConfig
 		},

@@ -88,8 +88,13 @@ func (n *nemesis) runRound(isLong bool) {
 		if planned.duration = drawLogUniform(n.random, n.maxShortDuration/30, n.maxShortDuration); isLong && index == 0 {
 			planned.duration = longDuration
 		}
-		if plansByKind[planned.kind](planned); planned.inject != nil {
-			faults = append(faults, planned)
+		plansByKind[planned.kind](planned)
+		if (planned.inject == nil) || (planned.isExclusive && (len(faults) > 0)) {
+			continue
+		}
+		faults = append(faults, planned)
+		if planned.isExclusive {
+			break
 		}
 	}
 	for _, planned := range faults {

@@ -131,6 +131,9 @@ func (r *run) waitUntilHealthy(operate func(*admin.Status)) bool {
 			if reported.State != "active" {
 				return fmt.Errorf("node %s is %s", reported.Name, reported.State)
 			}
+			if !reported.MaintenanceEnd.IsZero() {
+				return fmt.Errorf("node %s is in maintenance until %s", reported.Name, reported.MaintenanceEnd)
+			}
 		}
 		result, err := admin.CheckCluster(ctx, r.router, admin.CheckOptions{VerifyData: true})
 		if (err == nil) && (result.IndexMismatchCount > 0) {

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	gatewayCount = 2
-	clientCount  = 4
+	gatewayCount     = 2
+	clientCount      = 4
+	directClientName = "direct-client"
 )
 
 // topology is the initial shape of a cluster.
@@ -63,6 +64,10 @@ func (o Options) getTopology() topology {
 	shape.hasFlash = isOddRepetition && shape.mountedDiskCount > 1
 	return shape
 }
+
+// hasDirectClient adds a client with a second access key, which makes the servers isolate the keys.
+// Its connections are not wrapped, so on real processes the shared poller reads them.
+func (o Options) hasDirectClient() bool { return o.Seed%4 == 3 }
 
 func (t topology) applyTo(settings *config.Settings) {
 	settings.ShardCount = t.shardCount

@@ -62,6 +62,27 @@ func (w *Workload) runRead(random *rand.Rand, k *key, byteRange *client.Range) {
 	_, _ = w.readObject(ctx, caller.pickStore(random), k, byteRange) // The result is in the history.
 }
 
+// ReadRandomObjects gets keys through random clients and gateways, and returns the first error.
+// It omits the buckets that are deleted under load, whose calls may wait for a write of the control group.
+func (w *Workload) ReadRandomObjects(random *rand.Rand) (err error) {
+	const drawCount = 100
+	zipf := rand.NewZipf(random, zipfExponent, 1, keysPerGroup-1)
+	for drawIndex := 0; (drawIndex < drawCount) && (err == nil); drawIndex++ {
+		k, _ := w.keys.acquireKey(random, zipf)
+		if k.group.bucket == w.buckets.shared {
+			caller := w.pickSession(random)
+			ctx, cancel := context.WithTimeout(caller.ctx, longTimeout)
+			_, err = w.readObject(ctx, caller.pickStore(random), k, nil)
+			cancel()
+		}
+		releaseKey(k)
+	}
+	if err != nil {
+		w.countEvent("required read repeated")
+	}
+	return err
+}
+
 // readObject gets an object or a range, and verifies every byte. An absent key is no error.
 func (w *Workload) readObject(ctx context.Context, target store, k *key, byteRange *client.Range) (isFound bool, err error) {
 	start, operation := time.Now(), w.startCall(history.Operation{Kind: history.Get}, target)

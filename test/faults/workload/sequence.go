@@ -131,6 +131,8 @@ func (s *sequence) newStore(caller *session, request write) store {
 		invocationID = fmt.Sprintf("00000000-0000-4000-8000-%012X", s.requestCounts[processIndex])
 	}
 	gateway := caller.s3
+	// An invocation ID identifies a write only among those of one access key.
+	gateway.signer = s.sessions[0].Load().s3.signer
 	gateway.sdkHeader = http.Header{"User-Agent": {userAgent}, "Amz-Sdk-Invocation-Id": {invocationID}}
 	return gateway
 }
