@@ -37,6 +37,7 @@ var plansByKind = map[string]func(*fault){
 	"replica-move-loss":   func(f *fault) { f.planReplicaMoves(true) },
 	"storage-change":      (*fault).planStorageChange,
 	"rack-outage":         (*fault).planRackOutage,
+	"relabel":             (*fault).planRelabeling,
 	"rack-loss":           (*fault).planRackLoss,
 	"unmounted-disk":      func(f *fault) { f.planUnmountedDisk(false) },
 	"late-mount":          func(f *fault) { f.planUnmountedDisk(true) },

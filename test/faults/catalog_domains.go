@@ -1,6 +1,8 @@
 package faults
 
 import (
+	"errors"
+
 	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
@@ -39,6 +41,19 @@ func (f *fault) planRackLoss() {
 		f.markDamaged(target, false)
 	}
 	f.inject = func() error { return f.loseServers(f.targets) }
+}
+
+// planRelabeling restarts a storage server with another machine label, and later with its own.
+// Each change makes every shard fence the placements that were checked under the previous labels.
+func (f *fault) planRelabeling() {
+	target := f.pickHosts(config.RoleStorage, 1)[0]
+	restartServer := func() error { return target.runExclusively(target.stopServer, target.tryStart) }
+	f.inject = func() error {
+		f.markImpaired(target)
+		f.addUndo(restartServer)
+		err := f.addRules(f.targets, func(r *rules) { r.MachineLabel = target.Name + "-relabeled" })
+		return errors.Join(err, restartServer())
+	}
 }
 
 // pickDirectory returns a server's root directory or, half of the time, one of its mounted disks.

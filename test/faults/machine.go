@@ -58,6 +58,8 @@ type rules struct {
 	Links       map[string]netfault.Rule
 	Disk        diskfault.Rules
 	ClockOffset time.Duration
+	// MachineLabel takes effect when the server starts. "" selects the server's name.
+	MachineLabel string
 }
 
 func (r *rules) modifyLink(address string, modify func(*netfault.Rule)) {
@@ -68,9 +70,10 @@ func (r *rules) modifyLink(address string, modify func(*netfault.Rule)) {
 
 // injector applies rules inside a process.
 type injector struct {
-	links       *netfault.Links
-	disk        *diskfault.Disk
-	clockOffset atomic.Int64
+	links        *netfault.Links
+	disk         *diskfault.Disk
+	clockOffset  atomic.Int64
+	machineLabel atomic.Value
 }
 
 // newInjector passes onStep to netfault.NewLinks. It may be nil for a client.
@@ -82,7 +85,13 @@ func (i *injector) setRules(next rules) error {
 	i.links.SetRules(next.Links)
 	i.disk.SetRules(next.Disk)
 	i.clockOffset.Store(int64(next.ClockOffset))
+	i.machineLabel.Store(next.MachineLabel)
 	return nil
+}
+
+func (i *injector) getMachineLabel() string {
+	label, _ := i.machineLabel.Load().(string) // It is nil before the first setRules.
+	return label
 }
 
 func (i *injector) readWallClock() time.Time {

@@ -116,9 +116,13 @@ func (m *simulatedMachine) listSteps() []string {
 
 func (m *simulatedMachine) getConfig() config.Server     { return m.node.Config.Server }
 func (m *simulatedMachine) getFileSystem() filesystem.FS { return m.node.GetFileSystem() }
-func (m *simulatedMachine) start() error                 { return m.node.Start() }
 func (m *simulatedMachine) kill()                        { m.node.Kill() }
 func (m *simulatedMachine) shutDown()                    { _ = m.node.Shutdown() } // Injected faults make it fail.
+
+func (m *simulatedMachine) start() error {
+	m.node.Config.Machine = m.getMachineLabel()
+	return m.node.Start()
+}
 
 func (m *simulatedMachine) powerOff(survivalProbability float64) error {
 	m.node.PowerOffWith(func(memory *filesystem.Memory) *filesystem.Memory {

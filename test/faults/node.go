@@ -63,6 +63,7 @@ func RunNode(configPath string) error {
 	if err := controlled.applyControlFile(); err != nil {
 		return err
 	}
+	nodeConfig.Machine = controlled.getMachineLabel()
 	go func() {
 		for range time.Tick(controlPollInterval) {
 			if err := controlled.applyControlFile(); err != nil {

@@ -3,9 +3,11 @@ package faults
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -134,6 +136,9 @@ func (r *run) waitUntilHealthy(operate func(*admin.Status)) bool {
 			if !reported.MaintenanceEnd.IsZero() {
 				return fmt.Errorf("node %s is in maintenance until %s", reported.Name, reported.MaintenanceEnd)
 			}
+		}
+		if slices.ContainsFunc(status.Details.Map.Nodes, (*protocol.Node).GetIsRelabeling) {
+			return errors.New("the shards have not checked the stripes of a relabeled node")
 		}
 		result, err := admin.CheckCluster(ctx, r.router, admin.CheckOptions{VerifyData: true})
 		if (err == nil) && (result.IndexMismatchCount > 0) {
