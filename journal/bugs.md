@@ -103,3 +103,9 @@ not yet valid. A running server verifies them against the cluster's time, but it
 Retrying would have left the server down for as long as its clock was wrong. Verifying at no earlier than the CA's start would still
 refuse the node certificates that a later `init` issues. The start date protects nothing in a private CA, so certificates now start at the
 Unix epoch, and verification is unchanged. Test: `TestProcessesWithResetClocksConnectOverTLS`.
+
+## A disk swap during the start made a storage server exit
+
+On real processes, seed 7311 swapped a new server's only disk while its first open was creating the index. The open failed with
+`ENOENT`, and a server exits at its start if none of its disks can be opened. That failure described the old disk. An attempt
+whose directory changed is now repeated at once. Test: `TestServerStartsDespiteSwapAtEachOperationOfItsOnlyDisk`.

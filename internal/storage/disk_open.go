@@ -69,6 +69,11 @@ func (s *diskSlot) superviseDisks(ctx context.Context) error {
 		startTime := time.Now()
 		state := s.inspectDirectory()
 		d, failure := s.openDisk(ctx, state)
+		// A swap during the attempt says nothing about the new disk, so it must not make a starting server exit.
+		if (failure != nil) && (errors.Is(failure, fs.ErrNotExist) || (s.inspectDirectory() != state)) {
+			state = s.inspectDirectory()
+			d, failure = s.openDisk(ctx, state)
+		}
 		if failure != nil {
 			s.setClosedReason(failure)
 		}

@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"errors"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -58,6 +60,35 @@ func TestLateMountIsPickedUp(t *testing.T) {
 		require.True(t, n.server.IsReady())
 		n.requirePresent(stored)
 	})
+}
+
+func TestServerStartsDespiteSwapAtEachOperationOfItsOnlyDisk(t *testing.T) {
+	for swapNumber, isSwapped := int64(1), true; isSwapped; swapNumber++ {
+		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			n := c.startNode("storage", 1)
+			n.write(1, 0, 100)
+			n.stop()
+			var operationCount atomic.Int64
+			n.memory.SetFaultHook(func(_ filesystem.Operation, path string) error {
+				if !strings.HasPrefix(path, "/disk-1/") {
+					return nil
+				}
+				operationNumber := operationCount.Add(1)
+				if operationNumber != swapNumber {
+					return nil
+				}
+				return errors.Join(n.memory.RemoveAll("/disk-1"), n.memory.MkdirAll("/disk-1", 0o700))
+			})
+			require.NoError(t, n.start(), "swap at operation %d", swapNumber)
+			n.memory.SetFaultHook(nil)
+			isSwapped = operationCount.Load() >= swapNumber
+			if isSwapped {
+				time.Sleep(minReopenDelay + pickupDelay)
+				c.requireOnline(2)
+				n.requirePresent(n.write(2, 0, 100))
+			}
+		})
+	}
 }
 
 func TestFailingDiskIsRetriedLessOftenUntilItIsSwapped(t *testing.T) {
