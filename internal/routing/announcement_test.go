@@ -43,6 +43,22 @@ func TestCallsWaitForAnnouncementInsteadOfPolling(t *testing.T) {
 	})
 }
 
+func TestAnnouncementEndsTheRetryDelay(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		const outageTime = 10 * time.Millisecond
+		router := cluster.newRouterAtRevision1()
+		cluster.leaderID.Store(0)
+		time.AfterFunc(outageTime, func() {
+			cluster.leaderID.Store(1)
+			cluster.announceLeader(1)
+		})
+		startTime := time.Now()
+		_, err := propose(router, time.Minute)
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), outageTime+5*time.Millisecond)
+	})
+}
+
 func TestCallFindsLeaderDespiteWrongAndMissingAnnouncements(t *testing.T) {
 	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(uint32)) {
 		router := cluster.newRouterAtRevision1()

@@ -36,6 +36,8 @@ type leaderCache struct {
 	// lookupRoute is that of the shard's latest lookup, or nil.
 	lookupRoute     atomic.Pointer[protocol.LookupRoute]
 	hasRoutedLookup atomic.Bool
+	// announcementCount increases before an announcement sets address.
+	announcementCount atomic.Uint32
 
 	mutex sync.Mutex
 	// changed, if not nil, is closed when a new leader is learned.
@@ -136,6 +138,7 @@ func (r *Router) handleAnnouncement(address string, message []byte) {
 	for _, groupID := range announcement.LedGroupIds {
 		cache, err := r.getLeaderCache(r.ctx, groupID)
 		if err == nil {
+			cache.announcementCount.Add(1)
 			cache.setAddress(address)
 			cache.lookupRoute.Store(nil)
 		}
