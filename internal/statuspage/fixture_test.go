@@ -80,8 +80,6 @@ func startPage(t *testing.T, status *protocol.ClusterStatus, statusErr error) *h
 	require.NoError(t, err)
 	server := rpc.NewServer(rpc.ServerOptions{ClusterID: "test", Logger: logger, GetSecrets: func(context.Context, string) ([]string, error) { return []string{testSecret}, nil }})
 	rpc.Handle(server, protocol.Method_GET_STATUS, rpc.AccessAdmin, func(context.Context, *rpc.Call, *protocol.Empty) (rpc.Message, error) { return status, statusErr })
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(server.Close)
 
 	address := listener.Addr().String()
 	for _, node := range status.Map.Nodes {
@@ -89,6 +87,10 @@ func startPage(t *testing.T, status *protocol.ClusterStatus, statusErr error) *h
 			node.Address = address
 		}
 	}
+	// The race detector sees no ordering through a socket, so the server starts after the last write to status.
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Close)
+
 	router := routing.New(routing.Options{ClusterID: "test", MetadataAddresses: []string{address}, Credential: rpc.Credential{KeyID: protocol.NodeKeyID, Secret: testSecret}, Logger: logger})
 	t.Cleanup(router.Close)
 	cachedMap := status.Map.CloneVT()
