@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -200,7 +201,11 @@ func TestScrubberReportsCorruptFragment(t *testing.T) {
 		})
 		require.NotZero(t, n.checkFragments(false, corrupt)[0])
 		time.Sleep(repairDelay + 10*time.Second)
-		c.inspect(func() { require.Equal(t, []protocol.FragmentID{corrupt.id}, c.reportedIDs) })
+		c.inspect(func() {
+			// A collector's round between the scrubber's mark and its report sends the same hint.
+			require.LessOrEqual(t, len(c.reportedIDs), 2)
+			require.Equal(t, []protocol.FragmentID{corrupt.id}, slices.Compact(c.reportedIDs))
+		})
 		require.Equal(t, []uint64{checksum.HashTable(intact.table), 0}, n.checkFragments(false, intact, corrupt))
 	})
 }
