@@ -47,7 +47,7 @@ func (a *application) newNodeCommand(name, short string) *cobra.Command {
 			if name != "node" && name != nodeConfig.Role {
 				return newUsageError("node %s has role %s, expected %s", nodeConfig.Name, nodeConfig.Role, name)
 			}
-			go parallelism.Adjust(command.Context(), len(nodeConfig.GetDiskPaths()))
+			go parallelism.Adjust(command.Context(), countDiskWriters(nodeConfig))
 			if nodeConfig.Role == config.RoleMetadata {
 				cacheBytes := cmp.Or(int64(nodeConfig.CacheSize), multiraft.DefaultBlockCacheBytes)
 				headroom.LimitMemory(metadata.ComputeMemoryLimit(cacheBytes))
@@ -82,6 +82,14 @@ func (a *application) watchReloadSignals(ctx context.Context, logger *slog.Logge
 		}
 	}()
 	return reloads
+}
+
+// countDiskWriters is 0 for a gateway. With more processors than cores, its scheduler would not see saturation.
+func countDiskWriters(nodeConfig config.Node) int {
+	if nodeConfig.Role == config.RoleGateway {
+		return 0
+	}
+	return len(nodeConfig.GetDiskPaths())
 }
 
 func (a *application) loadNodeConfig() (config.Node, error) {
