@@ -21,7 +21,7 @@ windows took the delay for slow servers, and refused the quiet key's requests to
 ## Gain
 
 A gateway on one core with TLS; 9 other servers and both generators share three more. The quiet key offers 150 requests a
-second. One exploring run of 6 s each, before the change below; [performance](../docs/performance.md#through-s3) has steady-state runs.
+second. One exploring run of 6 s each, before the change below; [performance](../docs/performance.md#a-saturated-gateway) has steady-state runs.
 
 | Other key's closed loop | HEAD; get p99 before, ms | After | Quiet key's failures | Other key's ops/s |
 |---|---|---|---|---|
@@ -42,3 +42,12 @@ Short rounds put fewer calls into each write to a server. `peak` on four saturat
 The first version gave the small operations of `mixed-size` a p99 of 360 ms on a saturated gateway, and a p50 of 10. The wrong
 guess was the storage servers, because no delete was slow. A download whose last fragment crossed a block boundary queued once
 more after it had sent everything, and its connection's next request waited for that. Deletes only ever follow puts.
+
+In that closed loop the workers now wait in the transfers instead: at the same throughput, the median large get takes 930 ms
+against 120, and the small p99 is 21 ms against 356.
+
+## More processors than cores
+
+An idle processor polls the network, so it starts the next round although the cores are busy. For a time a gateway on one core
+got the four processors that were meant for storage servers. On a loaded machine, the HEAD p99 behind 256 uploads was then 40 to
+75 ms, against 13 before. A `GOMAXPROCS` above the number of cores would have the same effect.
