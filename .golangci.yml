@@ -43,87 +43,123 @@ linters:
           deny:
             - pkg: log$
               desc: use log/slog
-        # One rule for each layer of docs/architecture.md: the layers below it do not import it.
-        engines:
-          files:
-            - "!$test"
-            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,headroom,parallelism}/**"
+        # Each directory imports only itself and the directories below it in the table of docs/architecture.md.
+        base:
+          list-mode: lax
+          files: ["!$test", "**/internal/base/**", "**/internal/protocol/**"]
+          allow:
+            - github.com/curlew-genomics/cpstore/internal/base
           deny:
-            - pkg: github.com/curlew-genomics/cpstore/internal/shard
-            - pkg: github.com/curlew-genomics/cpstore/internal/multiraft
-            - pkg: github.com/curlew-genomics/cpstore/internal/segment
-            - pkg: github.com/curlew-genomics/cpstore/internal/rpc
-            - pkg: github.com/curlew-genomics/cpstore/internal/erasure
-        routing:
-          files:
-            - "!$test"
-            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,headroom,parallelism,shard,readsession,multiraft,segment,rpc,erasure}/**"
+            - pkg: github.com/curlew-genomics/cpstore/
+        transport:
+          list-mode: lax
+          files: ["!$test", "**/internal/admission/**", "**/internal/rpc/**"]
+          allow:
+            - github.com/curlew-genomics/cpstore/internal/base
+            - github.com/curlew-genomics/cpstore/internal/protocol
+            - github.com/curlew-genomics/cpstore/internal/admission
+            - github.com/curlew-genomics/cpstore/internal/rpc
           deny:
-            - pkg: github.com/curlew-genomics/cpstore/internal/routing
-            - pkg: github.com/curlew-genomics/cpstore/internal/placement
-            - pkg: github.com/curlew-genomics/cpstore/internal/clustermap
+            - pkg: github.com/curlew-genomics/cpstore/
+        cluster:
+          list-mode: lax
+          files: ["!$test", "**/internal/cluster/**"]
+          allow:
+            - github.com/curlew-genomics/cpstore/internal/base
+            - github.com/curlew-genomics/cpstore/internal/protocol
+            - github.com/curlew-genomics/cpstore/internal/admission
+            - github.com/curlew-genomics/cpstore/internal/rpc
+            - github.com/curlew-genomics/cpstore/internal/cluster
+          deny:
+            - pkg: github.com/curlew-genomics/cpstore/
         client:
-          files:
-            - "!$test"
-            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,headroom,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap}/**"
+          list-mode: lax
+          files: ["!$test", "**/client/*.go", "**/internal/stripe/**", "**/internal/config/**"]
+          allow:
+            - github.com/curlew-genomics/cpstore/internal/base
+            - github.com/curlew-genomics/cpstore/internal/protocol
+            - github.com/curlew-genomics/cpstore/internal/admission
+            - github.com/curlew-genomics/cpstore/internal/rpc
+            - github.com/curlew-genomics/cpstore/internal/cluster
+            - github.com/curlew-genomics/cpstore/internal/stripe
+            - github.com/curlew-genomics/cpstore/internal/config
+            - github.com/curlew-genomics/cpstore/internal/metadata/readsession
           deny:
-            - pkg: github.com/curlew-genomics/cpstore/client
-            - pkg: github.com/curlew-genomics/cpstore/internal/stripeio
-            - pkg: github.com/curlew-genomics/cpstore/internal/config
-        services:
-          files:
-            - "!$test"
-            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,headroom,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config}/**"
-            - "**/client/*.go"
+            - pkg: github.com/curlew-genomics/cpstore/
+        metadata:
+          list-mode: lax
+          files: ["!$test", "**/internal/metadata/**"]
+          allow:
+            - github.com/curlew-genomics/cpstore/internal/base
+            - github.com/curlew-genomics/cpstore/internal/protocol
+            - github.com/curlew-genomics/cpstore/internal/admission
+            - github.com/curlew-genomics/cpstore/internal/rpc
+            - github.com/curlew-genomics/cpstore/internal/cluster
+            - github.com/curlew-genomics/cpstore/internal/metadata
           deny:
-            - pkg: github.com/curlew-genomics/cpstore/internal/control
-            - pkg: github.com/curlew-genomics/cpstore/internal/membership
-            - pkg: github.com/curlew-genomics/cpstore/internal/repair
-            - pkg: github.com/curlew-genomics/cpstore/internal/agent
-            - pkg: github.com/curlew-genomics/cpstore/internal/admin
-        roles:
-          files:
-            - "!$test"
-            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,headroom,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin}/**"
-            - "**/client/*.go"
+            - pkg: github.com/curlew-genomics/cpstore/
+        storage:
+          list-mode: lax
+          files: ["!$test", "**/internal/storage/**"]
+          allow:
+            - github.com/curlew-genomics/cpstore/internal/base
+            - github.com/curlew-genomics/cpstore/internal/protocol
+            - github.com/curlew-genomics/cpstore/internal/admission
+            - github.com/curlew-genomics/cpstore/internal/rpc
+            - github.com/curlew-genomics/cpstore/internal/cluster
+            - github.com/curlew-genomics/cpstore/internal/stripe
+            - github.com/curlew-genomics/cpstore/internal/storage
           deny:
-            - pkg: github.com/curlew-genomics/cpstore/internal/metadata
-            - pkg: github.com/curlew-genomics/cpstore/internal/storage
-            - pkg: github.com/curlew-genomics/cpstore/internal/s3
-            - pkg: github.com/curlew-genomics/cpstore/internal/statuspage
-        assembly:
-          files:
-            - "!$test"
-            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,headroom,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin,metadata,storage,s3,statuspage}/**"
-            - "**/client/*.go"
+            - pkg: github.com/curlew-genomics/cpstore/
+        gateway:
+          list-mode: lax
+          files: ["!$test", "**/internal/gateway/**"]
+          allow:
+            - github.com/curlew-genomics/cpstore/internal/base
+            - github.com/curlew-genomics/cpstore/internal/protocol
+            - github.com/curlew-genomics/cpstore/internal/admission
+            - github.com/curlew-genomics/cpstore/internal/rpc
+            - github.com/curlew-genomics/cpstore/internal/cluster
+            - github.com/curlew-genomics/cpstore/internal/gateway
+            - github.com/curlew-genomics/cpstore/internal/metadata/readsession
+            - github.com/curlew-genomics/cpstore/client
           deny:
-            - pkg: github.com/curlew-genomics/cpstore/internal/node
-        commands:
-          files:
-            - "!$test"
-            - "**/internal/{protocol,admission,async,invariants,connlimit,checksum,buffer,filesystem,localfile,simnet,payload,testutil,headroom,parallelism,shard,readsession,multiraft,segment,rpc,erasure,routing,placement,clustermap,stripeio,config,control,membership,repair,agent,admin,metadata,storage,s3,statuspage,node}/**"
-            - "**/client/*.go"
+            - pkg: github.com/curlew-genomics/cpstore/
+        node:
+          list-mode: lax
+          files: ["!$test", "**/internal/node/**"]
+          allow:
+            - github.com/curlew-genomics/cpstore/internal/base
+            - github.com/curlew-genomics/cpstore/internal/protocol
+            - github.com/curlew-genomics/cpstore/internal/admission
+            - github.com/curlew-genomics/cpstore/internal/rpc
+            - github.com/curlew-genomics/cpstore/internal/cluster
+            - github.com/curlew-genomics/cpstore/internal/config
+            - github.com/curlew-genomics/cpstore/internal/gateway
+            - github.com/curlew-genomics/cpstore/internal/metadata
+            - github.com/curlew-genomics/cpstore/internal/storage
+            - github.com/curlew-genomics/cpstore/internal/node
+            - github.com/curlew-genomics/cpstore/client
           deny:
-            - pkg: github.com/curlew-genomics/cpstore/internal/cli
-            - pkg: github.com/curlew-genomics/cpstore/internal/devcluster
-            - pkg: github.com/curlew-genomics/cpstore/internal/simcluster
-            - pkg: github.com/curlew-genomics/cpstore/internal/supervisor
-            - pkg: github.com/curlew-genomics/cpstore/internal/inventory
-            - pkg: github.com/curlew-genomics/cpstore/internal/bench
+            - pkg: github.com/curlew-genomics/cpstore/
+        product:
+          files: ["!$test", "**/internal/**", "**/cmd/cpstore/**", "!**/internal/testing/**"]
+          deny:
+            - pkg: github.com/curlew-genomics/cpstore/internal/testing
         # The shard state machine is deterministic, and Raft knows nothing about objects or connections.
         deterministic:
-          files: ["!$test", "**/internal/shard/**"]
+          files: ["!$test", "**/internal/metadata/shard/**"]
           deny:
             - pkg: time
             - pkg: net
             - pkg: os
             - pkg: math/rand
             - pkg: crypto/rand
-            - pkg: github.com/curlew-genomics/cpstore/internal/async
+            - pkg: github.com/curlew-genomics/cpstore/internal/base/async
         raft:
-          files: ["!$test", "**/internal/multiraft/**"]
+          files: ["!$test", "**/internal/metadata/multiraft/**"]
           deny:
-            - pkg: github.com/curlew-genomics/cpstore/internal/shard
+            - pkg: github.com/curlew-genomics/cpstore/internal/metadata/shard
             - pkg: github.com/curlew-genomics/cpstore/internal/rpc
   exclusions:
     presets:

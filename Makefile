@@ -72,7 +72,7 @@ test-devices:
 # go vet covers the files that the build tags in .golangci.yml exclude: !assertions and !linux.
 lint:
 	go vet ./...
-	GOOS=darwin go vet ./internal/localfile ./internal/rpc
+	GOOS=darwin go vet ./internal/base/localfile ./internal/rpc
 	$(GOLANGCI_LINT) run
 
 # Requires protoc.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
-	"github.com/curlew-genomics/cpstore/internal/buffer"
+	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 

@@ -18,10 +18,10 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/routing"
-	"github.com/curlew-genomics/cpstore/internal/stripeio"
+	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
 )
 
 // Limits of the store.

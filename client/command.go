@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/internal/localfile"
+	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 )
 
 // commandStopTimeout is the time between the SIGTERM and the SIGKILL of a command whose put has failed.

@@ -10,7 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
-	"github.com/curlew-genomics/cpstore/internal/localfile"
+	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 )
 
 // DownloadOptions are the options of Download.

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 // exampleTB lets an example, which has no testing.T, own a cluster.

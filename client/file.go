@@ -6,7 +6,7 @@ import (
 	"io"
 	"os"
 
-	"github.com/curlew-genomics/cpstore/internal/localfile"
+	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 )
 
 // PutFile is Put from a file. It fails with ErrFileChanged, and commits nothing, if a

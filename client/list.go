@@ -9,8 +9,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/readsession"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 

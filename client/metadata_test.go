@@ -16,7 +16,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/testutil"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 func TestWriteIdentitiesCommitOnce(t *testing.T) {

@@ -17,8 +17,8 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/simcluster"
-	"github.com/curlew-genomics/cpstore/internal/testutil"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 // stagedSize is just above the inline limit, so that a put stages three fragments.

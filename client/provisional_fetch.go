@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync"
 
-	"github.com/curlew-genomics/cpstore/internal/buffer"
+	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/stripeio"
+	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
 )
 
 // provisionalFetch reads a small range from the stripe in a lookup's provisional reply, while the shard's leader

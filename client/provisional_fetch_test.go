@@ -9,7 +9,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/testutil"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 const roundTrip = 2500 * time.Microsecond

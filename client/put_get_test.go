@@ -19,7 +19,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/testutil"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 func TestObjectsOfEverySizeRoundTrip(t *testing.T) {

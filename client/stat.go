@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/readsession"
 )
 
 // maxLookupWait is how long a leader holds one request of Wait.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/curlew-genomics/cpstore/internal/buffer"
-	"github.com/curlew-genomics/cpstore/internal/stripeio"
+	"github.com/curlew-genomics/cpstore/internal/base/buffer"
+	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
 )
 
 // The read-ahead is baseTransferBytes plus readAheadGrowth times the bytes

@@ -16,7 +16,7 @@ run_quietly() {
 export -f run_quietly
 
 case $PWD in
-*/test/metadata | */internal/repair | */internal/s3)
+*/test/metadata | */internal/metadata/repair | */internal/gateway)
 	"$1" -test.list '^(Test|Fuzz|Example)' |
 		xargs --max-procs $((($(nproc) + 1) / 2)) -I '{}' bash -c 'run_quietly "$@"' bash "$@" -test.run '^{}$'
 	;;

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/internal/async"
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 )
 
 // timeLimiterWindow is the most idle time for which a TimeLimiter saves its share. It also bounds the delay of

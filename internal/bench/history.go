@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/curlew-genomics/cpstore/internal/payload"
+	"github.com/curlew-genomics/cpstore/internal/bench/payload"
 )
 
 // unbounded is the end time of a write whose outcome is unknown.

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/bench/payload"
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/payload"
 )
 
 // Options describes one run. Rate and the counts are totals over all generators;

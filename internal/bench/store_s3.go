@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/async"
-	"github.com/curlew-genomics/cpstore/internal/buffer"
-	"github.com/curlew-genomics/cpstore/internal/s3/sigv4"
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/base/buffer"
+	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/payload"
+	"github.com/curlew-genomics/cpstore/internal/bench/payload"
 )
 
 // slowWriteThreshold selects the writes that may have been retried through a

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/payload"
+	"github.com/curlew-genomics/cpstore/internal/bench/payload"
 )
 
 const (

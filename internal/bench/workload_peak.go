@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/async"
-	"github.com/curlew-genomics/cpstore/internal/payload"
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/bench/payload"
 )
 
 const (

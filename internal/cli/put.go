@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/localfile"
+	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 )
 
 type putCommand struct {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/node"
-	"github.com/curlew-genomics/cpstore/internal/routing"
 )
 
 const recoveryWarning = "Acknowledged writes, deletes and key revocations that reached no survivor are LOST for good."

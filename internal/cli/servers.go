@@ -13,14 +13,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/curlew-genomics/cpstore/internal/cli/supervisor"
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/headroom"
-	"github.com/curlew-genomics/cpstore/internal/inventory"
+	"github.com/curlew-genomics/cpstore/internal/config/inventory"
 	"github.com/curlew-genomics/cpstore/internal/metadata"
-	"github.com/curlew-genomics/cpstore/internal/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/node"
-	"github.com/curlew-genomics/cpstore/internal/parallelism"
-	"github.com/curlew-genomics/cpstore/internal/supervisor"
+	"github.com/curlew-genomics/cpstore/internal/node/headroom"
+	"github.com/curlew-genomics/cpstore/internal/node/parallelism"
 )
 
 // newNodeCommands returns `node`, which runs any role, and one command for each role.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-genomics/cpstore/internal/agent"
+	"github.com/curlew-genomics/cpstore/internal/cluster/agent"
 )
 
 func (a *application) newVersionCommand() *cobra.Command {

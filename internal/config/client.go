@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/internal/routing"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 

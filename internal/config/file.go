@@ -15,7 +15,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/curlew-genomics/cpstore/internal/localfile"
+	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 )
 
 const maxFileBytes = 16 << 20

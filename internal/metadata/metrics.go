@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/curlew-genomics/cpstore/internal/shard"
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 )
 
 // latencyBucketCount reaches 2^26 microseconds, about a minute.

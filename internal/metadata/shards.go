@@ -5,10 +5,10 @@ import (
 	"context"
 	"sync/atomic"
 
-	"github.com/curlew-genomics/cpstore/internal/control"
-	"github.com/curlew-genomics/cpstore/internal/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/metadata/control"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/shard"
 )
 
 // shardState is what the server keeps for a shard, whether or not it hosts a replica now.

@@ -5,8 +5,8 @@ import (
 	"context"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/gateway"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/s3"
 )
 
 const (
@@ -26,7 +26,7 @@ func (n *Node) startGateway() error {
 	if err != nil {
 		return err
 	}
-	server := s3.NewServer(s3.NewHandler(s3.Options{
+	server := gateway.NewServer(gateway.NewHandler(gateway.Options{
 		Client: store, Router: n.router, Region: gatewayRegion, Domain: n.config.Domain,
 		WallClock: n.clock.ReadTime, HasClusterTime: n.clock.HasClusterTime, Logger: logger, Registerer: n.registry,
 	}), n.tlsConfig, logger)

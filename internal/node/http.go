@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/curlew-genomics/cpstore/internal/connlimit"
-	"github.com/curlew-genomics/cpstore/internal/statuspage"
+	"github.com/curlew-genomics/cpstore/internal/base/connlimit"
+	"github.com/curlew-genomics/cpstore/internal/node/statuspage"
 )
 
 const (

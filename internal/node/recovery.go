@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/membership"
+	"github.com/curlew-genomics/cpstore/internal/metadata/membership"
 )
 
 // RecoverMetadata makes a stopped metadata server the only voter of every group, with the newest replicas

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/simnet"
-	"github.com/curlew-genomics/cpstore/internal/testutil"
+	"github.com/curlew-genomics/cpstore/internal/testing/simnet"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 func newCommitRequest(part *protocol.Part, partCount int) *protocol.ProposeRequest {

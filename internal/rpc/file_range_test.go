@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/simnet"
-	"github.com/curlew-genomics/cpstore/internal/testutil"
+	"github.com/curlew-genomics/cpstore/internal/testing/simnet"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 // serveFile makes methodCustom reply with known_epoch bytes of a file from offset 1. unreleased counts the open ranges.

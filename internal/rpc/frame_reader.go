@@ -4,7 +4,7 @@ import (
 	"errors"
 	"io"
 
-	"github.com/curlew-genomics/cpstore/internal/buffer"
+	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 )
 
 // frameReader reads frames from a buffered stream. Each body, even an empty one, must be read or discarded.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/simnet"
+	"github.com/curlew-genomics/cpstore/internal/testing/simnet"
 )
 
 func TestDeferrableCallsYieldToClientsButNotToBackgroundWork(t *testing.T) {

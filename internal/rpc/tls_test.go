@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/simnet"
-	"github.com/curlew-genomics/cpstore/internal/testutil"
+	"github.com/curlew-genomics/cpstore/internal/testing/simnet"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 const simulatedRoundTrip = 3 * time.Millisecond

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
-	"github.com/curlew-genomics/cpstore/internal/buffer"
-	"github.com/curlew-genomics/cpstore/internal/checksum"
+	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
-	"github.com/curlew-genomics/cpstore/internal/segment"
+	"github.com/curlew-genomics/cpstore/internal/storage/segment"
+	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
 )
 
 // Limits of the COPY_FRAGMENTS requests of one server. An active one holds its fragments in memory.

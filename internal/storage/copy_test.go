@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
-	"github.com/curlew-genomics/cpstore/internal/stripeio"
+	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
 )
 
 func (n *testNode) copyFragment(stripe *protocol.Stripe, sourceDiskID, targetDiskID uint32) (testFragment, error) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
-	"github.com/curlew-genomics/cpstore/internal/segment"
+	"github.com/curlew-genomics/cpstore/internal/storage/segment"
 )
 
 // digestPage holds a disk's fragments that were issued in [firstUnixMs, endUnixMs).

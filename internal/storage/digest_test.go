@@ -8,7 +8,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
-	"github.com/curlew-genomics/cpstore/internal/segment"
+	"github.com/curlew-genomics/cpstore/internal/storage/segment"
 )
 
 // unindexedShardID defers the comparison of each range in which it has fragments.

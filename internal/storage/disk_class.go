@@ -2,7 +2,7 @@ package storage
 
 import (
 	"github.com/curlew-genomics/cpstore/internal/admission"
-	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 

@@ -14,14 +14,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/curlew-genomics/cpstore/internal/agent"
-	"github.com/curlew-genomics/cpstore/internal/checksum"
-	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/cluster/agent"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/routing"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
-	"github.com/curlew-genomics/cpstore/internal/simnet"
-	"github.com/curlew-genomics/cpstore/internal/testutil"
+	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
+	"github.com/curlew-genomics/cpstore/internal/testing/simnet"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 const (

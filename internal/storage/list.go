@@ -5,7 +5,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
-	"github.com/curlew-genomics/cpstore/internal/segment"
+	"github.com/curlew-genomics/cpstore/internal/storage/segment"
 )
 
 // maxListedPageCount bounds the index pages that one LIST_FRAGMENTS reads.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/segment"
-	"github.com/curlew-genomics/cpstore/internal/stripeio"
+	"github.com/curlew-genomics/cpstore/internal/storage/segment"
+	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
 )
 
 // journal/hot-objects.md gives the reasons for these values.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
-	"github.com/curlew-genomics/cpstore/internal/stripeio"
+	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
 )
 
 func TestSmallRebuildsYieldToClientsUnlessUrgent(t *testing.T) {

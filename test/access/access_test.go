@@ -15,13 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/gateway"
+	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
-	"github.com/curlew-genomics/cpstore/internal/s3"
-	"github.com/curlew-genomics/cpstore/internal/s3/sigv4"
-	"github.com/curlew-genomics/cpstore/internal/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 // revocationDelay is the time within which every node must refuse a revoked key.
@@ -207,7 +207,7 @@ func TestClusterMapOfAccessKeyHoldsNoSecret(t *testing.T) {
 }
 
 func signRequest(request *http.Request, credential rpc.Credential) {
-	sigv4.NewSigner(credential.KeyID, credential.Secret, s3.DefaultRegion).Sign(request, sigv4.UnsignedPayload, time.Now())
+	sigv4.NewSigner(credential.KeyID, credential.Secret, gateway.DefaultRegion).Sign(request, sigv4.UnsignedPayload, time.Now())
 }
 
 func TestS3ListenerRefusesBadCredentials(t *testing.T) {

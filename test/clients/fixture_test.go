@@ -19,9 +19,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/devcluster"
-	"github.com/curlew-genomics/cpstore/internal/testutil"
-	"github.com/curlew-genomics/cpstore/test/testcluster"
+	"github.com/curlew-genomics/cpstore/internal/cli/devcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }

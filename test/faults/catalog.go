@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/test/faults/diskfault"
 	"github.com/curlew-genomics/cpstore/test/faults/netfault"

@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cli/devcluster"
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/devcluster"
-	"github.com/curlew-genomics/cpstore/internal/inventory"
+	"github.com/curlew-genomics/cpstore/internal/config/inventory"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/test/faults/workload"
 	"github.com/curlew-genomics/cpstore/test/history"

@@ -14,9 +14,9 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/cli/devcluster"
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/devcluster"
-	"github.com/curlew-genomics/cpstore/internal/filesystem"
 )
 
 // errCrashed marks an exit that no disk fault excuses.

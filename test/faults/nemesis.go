@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/test/faults/workload"
 	"github.com/curlew-genomics/cpstore/test/history"

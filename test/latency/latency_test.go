@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/curlew-genomics/cpstore/internal/devcluster"
+	"github.com/curlew-genomics/cpstore/internal/cli/devcluster"
 )
 
 const (

@@ -19,11 +19,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/cli/supervisor"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/inventory"
-	"github.com/curlew-genomics/cpstore/internal/supervisor"
-	"github.com/curlew-genomics/cpstore/test/testcluster"
+	"github.com/curlew-genomics/cpstore/internal/config/inventory"
+	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
 )
 
 // waitTimeout bounds every wait; it is not a speed requirement.

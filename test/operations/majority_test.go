@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/curlew-genomics/cpstore/internal/admin"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/testutil"
-	"github.com/curlew-genomics/cpstore/test/testcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 const exitUnavailable = 6

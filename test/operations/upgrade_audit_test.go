@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/test/testcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
 )
 
 var nonzeroCheckedFragments = regexp.MustCompile(`(?m)^cpstore_metadata_repair_checked_fragments_total [1-9].*$`)

@@ -21,10 +21,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/admin"
 	"github.com/curlew-genomics/cpstore/internal/bench"
-	"github.com/curlew-genomics/cpstore/internal/devcluster"
-	"github.com/curlew-genomics/cpstore/test/testcluster"
+	"github.com/curlew-genomics/cpstore/internal/cli/devcluster"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
 )
 
 var streamBytes = flag.Int64("stream-bytes", 1<<30, "size of the object in TestStreamThroughPipes")

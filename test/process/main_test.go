@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/curlew-genomics/cpstore/internal/devcluster"
-	"github.com/curlew-genomics/cpstore/test/testcluster"
+	"github.com/curlew-genomics/cpstore/internal/cli/devcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
 )
 
 // waitTimeout bounds every wait; it is not a speed requirement.

@@ -20,7 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/curlew-genomics/cpstore/test/testcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
 )
 
 var interruptCount = flag.Int("interrupt-count", 300, "number of interrupted puts per source in TestStreams")

@@ -10,11 +10,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/internal/async"
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/bench"
-	"github.com/curlew-genomics/cpstore/internal/devcluster"
-	"github.com/curlew-genomics/cpstore/internal/inventory"
-	"github.com/curlew-genomics/cpstore/internal/supervisor"
+	"github.com/curlew-genomics/cpstore/internal/cli/devcluster"
+	"github.com/curlew-genomics/cpstore/internal/cli/supervisor"
+	"github.com/curlew-genomics/cpstore/internal/config/inventory"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/bench"
-	"github.com/curlew-genomics/cpstore/internal/payload"
+	"github.com/curlew-genomics/cpstore/internal/bench/payload"
 )
 
 // fileSet is a directory that a command-line client uploads and downloads.

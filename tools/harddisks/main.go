@@ -17,10 +17,10 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/curlew-genomics/cpstore/internal/async"
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cli/devcluster"
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/devcluster"
-	"github.com/curlew-genomics/cpstore/internal/inventory"
+	"github.com/curlew-genomics/cpstore/internal/config/inventory"
 )
 
 // experiment holds the flags and the volumes of one run.

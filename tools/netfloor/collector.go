@@ -7,7 +7,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/internal/async"
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/bench"
 )
 

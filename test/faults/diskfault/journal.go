@@ -11,7 +11,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/curlew-genomics/cpstore/internal/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 )
 
 // Journal remembers how to undo each unsynced write, file creation and file rename on the operating

@@ -19,7 +19,7 @@ type mutant struct {
 }
 
 var ignoreCommitIndexInVotes = substitution{
-	"internal/multiraft/commit_index.go", "if m.commit > g.peerCommit.index {", "if false {",
+	"internal/metadata/multiraft/commit_index.go", "if m.commit > g.peerCommit.index {", "if false {",
 }
 
 var mutants = []mutant{
@@ -28,9 +28,9 @@ var mutants = []mutant{
 		faultKinds:       "duplicate",
 		expectedPromises: []history.Promise{history.Durability},
 		substitutions: []substitution{
-			{"internal/shard/attempt.go", "if !t.isAttemptPending(attemptID) {", "if false {"},
+			{"internal/metadata/shard/attempt.go", "if !t.isAttemptPending(attemptID) {", "if false {"},
 			// Several assertions of the shard notice a dead attempt that is accepted.
-			{"internal/shard/assertions.go", "if !condition &&", "if false &&"},
+			{"internal/metadata/shard/assertions.go", "if !condition &&", "if false &&"},
 		},
 	},
 	{
@@ -39,11 +39,11 @@ var mutants = []mutant{
 		expectedPromises: []history.Promise{history.Retention},
 		substitutions: []substitution{
 			{
-				"internal/shard/garbage.go",
+				"internal/metadata/shard/garbage.go",
 				"computeGarbageDelayMs() uint64 {", "computeGarbageDelayMs() uint64 { if true { return 0 }",
 			},
 			// With a delay of 0, the garbage queue's cursor enters the slot that still receives rows.
-			{"internal/shard/assertions.go", "bytes.Compare(position, processed) >= 0", "position != nil"},
+			{"internal/metadata/shard/assertions.go", "bytes.Compare(position, processed) >= 0", "position != nil"},
 		},
 	},
 	{
@@ -51,7 +51,7 @@ var mutants = []mutant{
 		faultKinds:       "lost-replies",
 		simulatedFlags:   []string{"-duration=1m"},
 		expectedPromises: []history.Promise{history.ExactlyOnce},
-		substitutions:    []substitution{{"internal/shard/outcome.go", "t.setRow(write.key, recorded)", ""}},
+		substitutions:    []substitution{{"internal/metadata/shard/outcome.go", "t.setRow(write.key, recorded)", ""}},
 	},
 	{
 		name:             "read-confirmation",
@@ -60,7 +60,7 @@ var mutants = []mutant{
 		expectedPromises: []history.Promise{history.Linearizability},
 		substitutions: []substitution{
 			{
-				"internal/multiraft/confirmation.go",
+				"internal/metadata/multiraft/confirmation.go",
 				"isConfirmed() bool {", "isConfirmed() bool { if true { return true }",
 			},
 		},
@@ -71,7 +71,7 @@ var mutants = []mutant{
 		simulatedFlags:   []string{"-duration=4m"},
 		expectedPromises: []history.Promise{history.Linearizability},
 		substitutions: []substitution{{
-			"internal/multiraft/attestation.go",
+			"internal/metadata/multiraft/attestation.go",
 			"return attestation.Term == batch.view.term && batch.isConfirmed()", "return true",
 		}},
 	},
@@ -107,7 +107,7 @@ var mutants = []mutant{
 		faultKinds:       "total-power-loss",
 		simulatedFlags:   []string{"-duration=0s"},
 		expectedPromises: []history.Promise{history.Durability},
-		substitutions:    []substitution{{"internal/segment/committer.go", "\t\terr = c.file.SyncData()\n", ""}},
+		substitutions:    []substitution{{"internal/storage/segment/committer.go", "\t\terr = c.file.SyncData()\n", ""}},
 	},
 	{
 		name:             "checksum-verification",
@@ -117,7 +117,7 @@ var mutants = []mutant{
 		// The checksum of the whole object goes too, so that only the harness's own comparison can notice.
 		substitutions: []substitution{
 			{
-				"internal/stripeio/verify.go",
+				"internal/stripe/stripeio/verify.go",
 				"table, data []byte) error {", "table, data []byte) error { if true { return nil }",
 			},
 			{
@@ -133,7 +133,7 @@ var mutants = []mutant{
 		expectedPromises: []history.Promise{history.Linearizability, history.ExactlyOnce, history.OneWinner},
 		substitutions: []substitution{
 			{
-				"internal/membership/member.go",
+				"internal/metadata/membership/member.go",
 				"if node.StoreId == m.host.StoreID() {", "if node.Name == m.options.Node.Name {",
 			},
 		},
@@ -142,21 +142,21 @@ var mutants = []mutant{
 		name:             "bucket-incarnations",
 		expectedPromises: []history.Promise{history.ExactlyOnce, history.Monotonicity, history.Linearizability},
 		substitutions: []substitution{
-			{"internal/control/bucket.go", "(tombstone != nil) && !tombstone.IsIdRetired", "false"},
-			{"internal/shard/outcome.go", "t.checkBucket(); err != nil {", "t.checkBucket(); false {"},
+			{"internal/metadata/control/bucket.go", "(tombstone != nil) && !tombstone.IsIdRetired", "false"},
+			{"internal/metadata/shard/outcome.go", "t.checkBucket(); err != nil {", "t.checkBucket(); false {"},
 		},
 	},
 	{
 		name:             "invocation-id-trust",
 		expectedPromises: []history.Promise{history.ExactlyOnce, history.Linearizability},
 		substitutions: []substitution{
-			{"internal/s3/user_agent.go", `return findProduct(userAgent, prefix) != ""`, "return true"},
+			{"internal/gateway/user_agent.go", `return findProduct(userAgent, prefix) != ""`, "return true"},
 		},
 	},
 	{
 		name:             "cluster-time",
 		expectedPromises: []history.Promise{history.ClockTolerance},
-		substitutions:    []substitution{{"internal/agent/clock.go", "\t\tnow = clusterTime\n", ""}},
+		substitutions:    []substitution{{"internal/cluster/agent/clock.go", "\t\tnow = clusterTime\n", ""}},
 	},
 	{
 		name:           "collector-capacity",
@@ -168,7 +168,7 @@ var mutants = []mutant{
 		// As in v0.1.0, a failed condition queues no delete, and a round handles and counts an equal share of 2^20
 		// fragments for each shard.
 		substitutions: []substitution{
-			{"internal/shard/refused.go", "if t.getRevision() < protocol.Revision1 {", "if true {"},
+			{"internal/metadata/shard/refused.go", "if t.getRevision() < protocol.Revision1 {", "if true {"},
 			{
 				"internal/storage/collector.go",
 				"now := c.store.GetUptime()", "now := c.store.GetUptime(); counts := map[uint32]uint32{}",
@@ -194,8 +194,8 @@ var mutants = []mutant{
 		expectedPromises: []history.Promise{history.Healing},
 		// Each batch omits the first entry of each disk.
 		substitutions: []substitution{
-			{"internal/shard/index_write.go", "diskID, entriesByDisk[diskID])", "diskID, entriesByDisk[diskID][1:])"},
-			{"internal/shard/index_read.go", "Assert(isMatched ||", "Assert(true ||"},
+			{"internal/metadata/shard/index_write.go", "diskID, entriesByDisk[diskID])", "diskID, entriesByDisk[diskID][1:])"},
+			{"internal/metadata/shard/index_read.go", "Assert(isMatched ||", "Assert(true ||"},
 		},
 	},
 	{
@@ -209,15 +209,15 @@ var mutants = []mutant{
 			// Votes also spread the commit index. Without a lost server, their part protects only against this bug.
 			ignoreCommitIndexInVotes,
 			{
-				"internal/multiraft/commit_index.go",
+				"internal/metadata/multiraft/commit_index.go",
 				"max(leader.appendCommitIndex, g.lastControlEntryIndex)", "leader.appendCommitIndex",
 			},
-			{"internal/multiraft/commit_index.go", "if len(changeIndexes) > 1 {", "if false {"},
+			{"internal/metadata/multiraft/commit_index.go", "if len(changeIndexes) > 1 {", "if false {"},
 			{
-				"internal/multiraft/assertions.go",
+				"internal/metadata/multiraft/assertions.go",
 				"commitIndex >= min(message.GetCommit(), g.lastControlEntryIndex)", "true",
 			},
-			{"internal/multiraft/assertions.go", "len(changeIndexes) <= 1", "true"},
+			{"internal/metadata/multiraft/assertions.go", "len(changeIndexes) <= 1", "true"},
 		},
 	},
 	{

@@ -18,8 +18,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
 	"github.com/curlew-genomics/cpstore/test/faults"
-	"github.com/curlew-genomics/cpstore/test/testcluster"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/curlew-genomics/cpstore/internal/multiraft/codec"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
 )
 
 // The layout of a batch in docs/formats/raft.md.

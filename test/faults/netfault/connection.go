@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/internal/async"
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 )
 
 // windowBytes is how much a connection holds back before Write blocks.

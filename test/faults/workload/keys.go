@@ -11,7 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/payload"
+	"github.com/curlew-genomics/cpstore/internal/bench/payload"
 	"github.com/curlew-genomics/cpstore/test/history"
 )
 

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/buffer"
-	"github.com/curlew-genomics/cpstore/internal/payload"
+	"github.com/curlew-genomics/cpstore/internal/base/buffer"
+	"github.com/curlew-genomics/cpstore/internal/bench/payload"
 	"github.com/curlew-genomics/cpstore/test/history"
 )
 

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
-	"github.com/curlew-genomics/cpstore/internal/s3/sigv4"
 )
 
 // session is one life of a client process.

@@ -5,7 +5,7 @@ import (
 	"io"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/routing"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 )
 
 // store is one way to reach the cluster. Its errors match those of package client.

@@ -16,7 +16,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/s3/sigv4"
+	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
 )
 
 const (

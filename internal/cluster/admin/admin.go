@@ -1,0 +1,158 @@
+// Package admin holds the operator's requests to a cluster: status, consistency check, access keys, drains
+// and settings. Each function needs a router with an administrator key or the node key, and retries until ctx ends.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// ErrOutcomeUnknown marks the error of a change that may have taken effect.
+var ErrOutcomeUnknown = errors.New("the change may have been applied")
+
+// Key is an access key. Secret is set by CreateKey only.
+type Key struct {
+	ID        string    `json:"access_key"`
+	Secret    string    `json:"secret_key,omitempty"`
+	Name      string    `json:"name"`
+	IsAdmin   bool      `json:"is_admin"`
+	IsRevoked bool      `json:"is_revoked"`
+	Grants    []Grant   `json:"grants"`
+	CreatedAt time.Time `json:"created_at,omitzero"`
+}
+
+// Grant allows access to the bucket of a name, or to every bucket with "*".
+type Grant struct {
+	Bucket   string `json:"bucket"`
+	CanRead  bool   `json:"can_read"`
+	CanWrite bool   `json:"can_write"`
+}
+
+// CreateKey creates a key with a random ID and secret. When it returns, the router's view holds the key.
+func CreateKey(ctx context.Context, router *routing.Router, name string, isAdmin bool, grants []Grant) (Key, error) {
+	record := &protocol.AccessKey{Name: name, IsAdmin: isAdmin}
+	record.Id, record.Secret = protocol.GenerateCredential()
+	for _, grant := range grants {
+		record.Grants = append(record.Grants, &protocol.Grant{Bucket: grant.Bucket, CanRead: grant.CanRead, CanWrite: grant.CanWrite})
+	}
+	view, err := router.WaitForView(ctx, 0)
+	if err != nil {
+		return Key{}, err
+	}
+	request := &protocol.CreateKeyRequest{Key: record, KnownEpoch: view.Epoch()}
+	epoch, err := changeMap(ctx, router, protocol.Method_CREATE_KEY, request)
+	if err != nil {
+		return Key{}, err
+	}
+	view, err = router.WaitForView(ctx, epoch)
+	if err != nil {
+		return Key{}, fmt.Errorf("%w: read the new access key %s: %w", ErrOutcomeUnknown, record.Id, err)
+	}
+	key := ConvertKey(view.Key(record.Id))
+	key.Secret = record.Secret
+	return key, nil
+}
+
+// ListKeys returns every key, recently revoked ones included, sorted by ID.
+func ListKeys(ctx context.Context, router *routing.Router) ([]Key, error) {
+	view, err := router.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A map always has an administrator key, so one without keys was redacted.
+	if len(view.Keys()) == 0 {
+		return nil, protocol.Errorf(protocol.Code_PERMISSION_DENIED, "listing access keys requires an administrator key")
+	}
+	var keys []Key
+	for _, record := range view.Keys() {
+		keys = append(keys, ConvertKey(record))
+	}
+	return keys, nil
+}
+
+// ConvertKey returns a map record without its secret.
+func ConvertKey(record *protocol.AccessKey) Key {
+	key := Key{ID: record.Id, Name: record.Name, IsAdmin: record.IsAdmin, IsRevoked: record.IsRevoked, Grants: []Grant{}}
+	if record.CreatedUnixMs != 0 {
+		key.CreatedAt = time.UnixMilli(record.CreatedUnixMs).UTC()
+	}
+	for _, grant := range record.Grants {
+		key.Grants = append(key.Grants, Grant{Bucket: grant.Bucket, CanRead: grant.CanRead, CanWrite: grant.CanWrite})
+	}
+	return key
+}
+
+// RevokeKey returns once the revocation is in the map. Each node closes the key's connections when it receives that map.
+// A caller that revokes its own key may lose its connection before the reply.
+func RevokeKey(ctx context.Context, router *routing.Router, id string) error {
+	_, err := changeMap(ctx, router, protocol.Method_REVOKE_KEY, &protocol.RevokeKeyRequest{Id: id})
+	return err
+}
+
+// DrainNode irreversibly starts to move a node's fragments or replicas elsewhere. The node leaves the status once it holds nothing.
+func DrainNode(ctx context.Context, router *routing.Router, name string) error {
+	_, err := changeMap(ctx, router, protocol.Method_DRAIN_NODE, &protocol.DrainNodeRequest{Name: name})
+	return err
+}
+
+// DrainDisk is DrainNode for one disk.
+func DrainDisk(ctx context.Context, router *routing.Router, diskID uint32) error {
+	_, err := changeMap(ctx, router, protocol.Method_DRAIN_DISK, &protocol.DrainDiskRequest{DiskId: diskID})
+	return err
+}
+
+// UpdateSettings passes a copy of the present settings to modify, stores the result if it differs, and returns it.
+// If another update comes in between, it calls modify again, which must therefore set only what it means to change.
+func UpdateSettings(
+	ctx context.Context, router *routing.Router, modify func(*protocol.Settings),
+) (*protocol.Settings, error) {
+	var refusedEpoch uint64
+	var refusal error
+	for {
+		view, err := router.Refresh(ctx)
+		if err != nil {
+			return nil, errors.Join(err, refusal)
+		}
+		current := view.Settings()
+		// A refusal without a concurrent update has another cause, such as the size of the map.
+		if refusal != nil && current.Epoch == refusedEpoch {
+			return nil, refusal
+		}
+		settings := current.CloneVT()
+		modify(settings)
+		settings.Epoch = current.Epoch
+		if settings.EqualVT(current) {
+			return settings, nil
+		}
+		request := &protocol.UpdateSettingsRequest{Settings: settings}
+		_, err = changeMap(ctx, router, protocol.Method_UPDATE_SETTINGS, request)
+		if err == nil {
+			return settings, nil
+		}
+		if errors.Is(refusal, ErrOutcomeUnknown) {
+			err = errors.Join(err, ErrOutcomeUnknown)
+		}
+		if protocol.GetCode(err) != protocol.Code_PRECONDITION_FAILED {
+			return nil, err
+		}
+		refusal = err
+		refusedEpoch = current.Epoch
+	}
+}
+
+func changeMap(
+	ctx context.Context, router *routing.Router, method protocol.Method, request rpc.Message,
+) (epoch uint64, err error) {
+	change := new(protocol.MapChange)
+	err = router.CallGroup(ctx, protocol.ControlGroupID, rpc.Request{Method: method, Message: request, Response: change})
+	if err != nil && routing.MayHaveTakenEffect(err) {
+		return 0, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	return change.Epoch, err
+}

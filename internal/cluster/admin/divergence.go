@@ -1,0 +1,34 @@
+package admin
+
+import (
+	"fmt"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Divergence names two metadata servers whose replicas of a group have different state. Either one may be wrong.
+type Divergence struct {
+	GroupID uint32 `json:"group_id"`
+	Node    string `json:"node"`
+	// OtherNode led the group when Node found the difference.
+	OtherNode string `json:"other_node"`
+}
+
+func (d Divergence) String() string {
+	groupName := fmt.Sprint("shard ", d.GroupID)
+	if d.GroupID == protocol.ControlGroupID {
+		groupName = "the control group"
+	}
+	return fmt.Sprintf("%s has diverged: %q differs from %q", groupName, d.Node, d.OtherNode)
+}
+
+func (s *Status) addDivergences(view *clustermap.View, node *protocol.NodeStatus) {
+	for _, reported := range node.Divergences {
+		s.Divergences = append(s.Divergences, Divergence{
+			GroupID:   reported.GroupId,
+			Node:      view.Node(node.NodeId).GetName(),
+			OtherNode: view.Node(reported.OtherNodeId).GetName(),
+		})
+	}
+}

@@ -1,0 +1,165 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	healthPollInterval = 250 * time.Millisecond
+	// healthyPeriod covers the age of the heartbeats that a status is computed from.
+	healthyPeriod = 2 * time.Second
+	// stateMissing is the DiskStatus.State of a configured disk that is not in the map.
+	stateMissing = "missing"
+)
+
+// WaitUntilHealthy returns a status once no node, disk, shard or stripe has needed attention for healthyPeriod.
+// If ctx ends first, it returns the last status, which may be nil, and an error that names the problems.
+func WaitUntilHealthy(ctx context.Context, router *routing.Router) (*Status, error) {
+	var lastStatus *Status
+	var lastProblems []string
+	for healthyTime := time.Now(); ; {
+		status, err := GetStatus(ctx, router)
+		switch {
+		case err != nil && (lastStatus == nil || ctx.Err() == nil):
+			return lastStatus, err
+		case err != nil && len(lastProblems) == 0:
+			return lastStatus, fmt.Errorf("the wait ended before the cluster had been healthy for %s", healthyPeriod)
+		case err != nil:
+			return lastStatus, fmt.Errorf("the cluster is not healthy: %s", strings.Join(lastProblems, ", "))
+		}
+		if lastStatus, lastProblems = status, status.listProblems(); len(lastProblems) > 0 {
+			healthyTime = time.Now()
+		} else if time.Since(healthyTime) >= healthyPeriod {
+			return status, nil
+		}
+		_ = async.Sleep(ctx, healthPollInterval)
+	}
+}
+
+func (s *Status) listProblems() (problems []string) {
+	addCount := func(description string, count uint64) {
+		if count > 0 {
+			problems = append(problems, fmt.Sprintf("%d %s", count, description))
+		}
+	}
+	for _, node := range s.Nodes {
+		if node.State != "active" {
+			problems = append(problems, fmt.Sprintf("node %q is %s", node.Name, node.State))
+		} else if node.IsDown || node.HeartbeatAgeMs >= uint64(healthyPeriod.Milliseconds()) {
+			problems = append(problems, fmt.Sprintf("node %q sends no heartbeats", node.Name))
+		}
+		if node.MetadataDisk.IsFull() {
+			problems = append(problems, fmt.Sprintf("metadata server %q has a full disk", node.Name))
+		}
+		for _, disk := range node.Disks {
+			if disk.State == stateMissing {
+				problems = append(problems, fmt.Sprintf("disk %q of node %q is missing", disk.Path, node.Name))
+			}
+		}
+	}
+	for _, node := range s.Details.GetMap().GetNodes() {
+		if node.IsRelabeling {
+			problems = append(problems, fmt.Sprintf("stripes do not yet obey the new machine or rack of node %q", node.Name))
+		}
+	}
+	if refusal := s.DescribePutRefusal(); refusal != "" {
+		problems = append(problems, refusal)
+	}
+	for _, divergence := range s.Divergences {
+		problems = append(problems, divergence.String())
+	}
+	for _, mount := range s.MissingMounts {
+		if !s.holdsOnlyLostDisks(mount) {
+			problems = append(problems, mount.String())
+		}
+	}
+	// A lost disk matters only until its stripes are rebuilt, and those count as degraded.
+	addCount("offline disks", uint64(s.Capacity.OfflineDiskCount-s.lostOfflineDiskCount))
+	addCount("draining disks", uint64(s.Repair.DrainingDiskCount))
+	addCount("under-replicated shards", uint64(s.UnderReplicatedShardCount))
+	addCount("shards without a leader", uint64(s.LeaderlessShardCount))
+	addCount("shards whose stripes are not yet counted", uint64(s.UncountedShardCount))
+	addCount("degraded stripes", s.DegradedStripeCount)
+	addCount("unreadable stripes", s.UnreadableStripeCount)
+	return problems
+}
+
+// holdsOnlyLostDisks reports whether a missing mount belongs to a storage server, and all its disks are lost.
+func (s *Status) holdsOnlyLostDisks(mount clustermap.MissingMount) bool {
+	view := clustermap.New(s.Details.Map)
+	node := view.NodeByName(mount.NodeName)
+	isAwaited := func(disk *protocol.Disk) bool {
+		isOnMount := (disk.NodeId == node.Id) && (disk.MountPoint == mount.MountPoint)
+		return isOnMount && (disk.State == protocol.State_STATE_ACTIVE)
+	}
+	return (node.Role == protocol.Role_ROLE_STORAGE) && !slices.ContainsFunc(view.Disks(), isAwaited)
+}
+
+// FormatStripeCount formats DegradedStripeCount or UnreadableStripeCount, and marks it if it is not final.
+func (s *Status) FormatStripeCount(stripeCount uint64) string {
+	text := humanize.Comma(int64(stripeCount))
+	switch {
+	case s.UncountedShardCount == 0:
+		return text
+	case stripeCount == 0:
+		return "?"
+	}
+	return text + "+"
+}
+
+// DescribePutRefusal returns why puts are refused, or "" if they are not.
+func (s *Status) DescribePutRefusal() string {
+	if s.ReadOnlyShardCount > 0 {
+		return fmt.Sprintf("%d shards refuse writes: their ID horizon is ahead of the cluster's time",
+			s.ReadOnlyShardCount)
+	}
+	if s.Capacity.MissingFailureDomainCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("puts are refused: a stripe needs %d more machines or racks with free space (%d disks are full)",
+		s.Capacity.MissingFailureDomainCount, s.Capacity.FullDiskCount)
+}
+
+// isCountCurrent reports whether a shard has counted all its stripes with the map's present unreachable disks.
+func isCountCurrent(shard *protocol.GroupStatus, unreachableDisksHash uint64) bool {
+	report := shard.Report.GetRepair()
+	if shard.LeaderNodeId == 0 || report.GetIsCountIncomplete() {
+		return false
+	}
+	// A leader of revision 0 sends no hash, and must not block the check between the steps of an upgrade.
+	return report.GetUnreachableDisksHash() == 0 || report.UnreachableDisksHash == unreachableDisksHash
+}
+
+func isOnline(report *protocol.DiskReport) bool { return report != nil && !report.IsOffline }
+
+func isFull(report *protocol.DiskReport) bool {
+	return isOnline(report) && report.FreeBytes <= protocol.MaxFragmentBytes
+}
+
+// countMissingFailureDomains places a full stripe as a client does, and returns how many fragments got no disk.
+func countMissingFailureDomains(view *clustermap.View, reports map[uint32]*protocol.DiskReport) int {
+	isExcluded := func(diskID uint32) bool { return !isOnline(reports[diskID]) || isFull(reports[diskID]) }
+	fragmentCount := int(view.Settings().GetDataFragmentCount() + view.Settings().GetParityFragmentCount())
+	picker := placement.NewFallbackPicker(view)
+	var diskIDs []uint32
+	for len(diskIDs) < fragmentCount {
+		picked, err := picker.Pick(1, diskIDs, isExcluded)
+		if err != nil {
+			break
+		}
+		diskIDs = append(diskIDs, picked...)
+	}
+	return fragmentCount - len(diskIDs)
+}

@@ -1,0 +1,46 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// ConfirmRecovery lets the recovered shards delete every fragment that they do not reference, and returns their number.
+// Unless isForced is set, it fails while a stripe may lack a fragment, since one of those could replace it.
+func ConfirmRecovery(ctx context.Context, router *routing.Router, isForced bool) (shardCount uint32, err error) {
+	status, err := GetStatus(ctx, router)
+	if err != nil || status.UnconfirmedRecoveryShardCount == 0 {
+		return 0, err
+	}
+	if !isForced && (status.DegradedStripeCount > 0 || status.UncountedShardCount > 0) {
+		return 0, status.newIncompleteRecoveryError()
+	}
+	request := &protocol.ConfirmRecoveryRequest{KnownEpoch: status.Epoch}
+	_, err = changeMap(ctx, router, protocol.Method_CONFIRM_RECOVERY, request)
+	return status.UnconfirmedRecoveryShardCount, err
+}
+
+// newIncompleteRecoveryError advises no removal while a search may still make an object readable.
+func (s *Status) newIncompleteRecoveryError() error {
+	advice := "start every storage server, remove the objects that 'cpstore fsck' names " +
+		"once no shard is searching, and run 'cpstore status --wait 1h'"
+	if s.SearchingShardCount > 0 {
+		advice = fmt.Sprintf("%d shards are still searching for moved fragments, so remove no object yet",
+			s.SearchingShardCount)
+	}
+	return fmt.Errorf("the recovery is incomplete, with %s degraded and %s unreadable stripes: %s",
+		s.FormatStripeCount(s.DegradedStripeCount),
+		s.FormatStripeCount(s.UnreadableStripeCount), advice)
+}
+
+// DescribeRecovery returns a notice about an unconfirmed recovery, or "" if there is none.
+func (s *Status) DescribeRecovery() string {
+	if s.UnconfirmedRecoveryShardCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d recovered shards delete no fragment until 'cpstore confirm-recovery'; "+
+		"%d are searching for moved fragments", s.UnconfirmedRecoveryShardCount, s.SearchingShardCount)
+}

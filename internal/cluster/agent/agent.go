@@ -1,0 +1,228 @@
+// Package agent is a node's side of the control protocol. It registers the node, sends its heartbeats,
+// witnesses the metadata servers' sync counts, and caches the cluster map on disk, so that the node can
+// restart and serve while the control group is down.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	mapFileName     = "cluster-map"
+	witnessFileName = "witness"
+	// The mean intervals between writes of a file whose content keeps changing. A power loss hides
+	// the rollback of a metadata store to any sync count that was not saved.
+	mapSaveInterval     = 10 * time.Second
+	witnessSaveInterval = 2 * time.Second
+
+	saveTimeout = 5 * time.Second
+)
+
+// Options are the dependencies of an Agent.
+type Options struct {
+	FS vfs.FS
+	// Directory is created if it is absent.
+	Directory string
+	ClusterID string
+	NodeName  string
+	Router    *routing.Router
+	// Server is nil for a node without a native listener.
+	Server *rpc.Server
+	// Clock is reported and corrected by the heartbeats. It defaults to that of the operating system.
+	Clock  *Clock
+	Logger *slog.Logger
+	// SysctlAdvisor, unless nil, supplies the recommendations that are logged and sent in heartbeats.
+	SysctlAdvisor rpc.SysctlAdvisor
+}
+
+// Agent runs in every node.
+type Agent struct {
+	options   Options
+	ctx       context.Context
+	cancel    context.CancelFunc
+	workers   sync.WaitGroup
+	witness   witness
+	heartbeat atomic.Pointer[heartbeatSource]
+	// clockPolls holds the poll of the peers' clocks that is in progress.
+	clockPolls singleflight.Group
+	// loggedSysctls is the set of recommendations that have been logged.
+	loggedSysctls sync.Map
+	// registeredAddress is nil until Register has succeeded.
+	registeredAddress atomic.Pointer[string]
+
+	// saveMutex serializes the file writes and guards the fields below.
+	saveMutex            sync.Mutex
+	savedEpoch           uint64
+	savedWitnessRevision uint64
+}
+
+// Open installs the cached map in the router, and starts to serve GET_WITNESS and to save changes.
+// It refuses a directory of another cluster.
+func Open(options Options) (*Agent, error) {
+	options.Clock = cmp.Or(options.Clock, NewClock(time.Now))
+	a := &Agent{options: options}
+	if err := a.loadState(); err != nil {
+		return nil, err
+	}
+	a.ctx, a.cancel = context.WithCancel(context.Background())
+	if options.Server != nil {
+		rpc.Handle(options.Server, protocol.Method_GET_WITNESS, rpc.AccessNode, a.handleGetWitness)
+		rpc.Handle(options.Server, protocol.Method_GET_HEARTBEAT, rpc.AccessNode, a.getHeartbeat)
+		a.workers.Go(a.enforceRevocations)
+	}
+	a.workers.Go(func() {
+		a.followMap(func(*clustermap.View) {
+			a.logSaveError(a.saveMap())
+			a.sleepWithJitter(mapSaveInterval)
+		})
+	})
+	a.workers.Go(func() {
+		for a.sleepWithJitter(witnessSaveInterval) {
+			a.logSaveError(a.saveWitness())
+		}
+	})
+	return a, nil
+}
+
+func (a *Agent) handleGetWitness(_ context.Context, _ *rpc.Call, request *protocol.GetWitnessRequest) (rpc.Message, error) {
+	response := &protocol.GetWitnessResponse{Count: a.witness.getCount(request.StoreId), NodeName: a.options.NodeName}
+	response.ClockUnixMs = a.options.Clock.readMachineClock().UnixMilli()
+	if view := a.options.Router.View(); request.KnownEpoch > 0 && view.Epoch() > request.KnownEpoch {
+		response.Changes = view.Delta(request.KnownEpoch)
+	}
+	return response, nil
+}
+
+// AddWitnessSource adds another source of sync counts to the answers of GET_WITNESS.
+func (a *Agent) AddWitnessSource(source func(storeID uint64) uint64) { a.witness.addSource(source) }
+
+// Close stops the heartbeats and saves what has changed.
+func (a *Agent) Close() {
+	a.cancel()
+	a.saveWithTimeout(func() error {
+		a.workers.Wait()
+		return errors.Join(a.saveMap(), a.saveWitness())
+	})
+}
+
+// saveWithTimeout leaves save running after saveTimeout, because the directory may share a device with a hung disk.
+func (a *Agent) saveWithTimeout(save func() error) {
+	result := make(chan error, 1)
+	go func() { result <- save() }()
+	select {
+	case err := <-result:
+		a.logSaveError(err)
+	case <-time.After(saveTimeout):
+		a.logSaveError(context.DeadlineExceeded)
+	}
+}
+
+func (a *Agent) loadState() error {
+	if err := filesystem.CreateDirectory(a.options.FS, a.options.Directory); err != nil {
+		return err
+	}
+	counts, clusterMap := new(protocol.HeartbeatResponse), new(protocol.ClusterMap)
+	hasCounts, err := a.loadFile(witnessFileName, counts)
+	if err != nil {
+		return err
+	}
+	hasMap, err := a.loadFile(mapFileName, clusterMap)
+	if err != nil {
+		return err
+	}
+	if hasMap {
+		a.savedEpoch = clusterMap.Epoch
+		a.options.Router.Install(clusterMap)
+	}
+	if !hasCounts {
+		// This marks the directory with the cluster ID before anything else is stored in it.
+		return a.saveFile(witnessFileName, new(protocol.HeartbeatResponse))
+	}
+	a.witness.record(counts.SyncCounts)
+	_, a.savedWitnessRevision = a.witness.listCounts()
+	return nil
+}
+
+func (a *Agent) saveMap() error {
+	a.saveMutex.Lock()
+	defer a.saveMutex.Unlock()
+	if view := a.options.Router.View(); view.Epoch() > a.savedEpoch {
+		if err := a.saveFile(mapFileName, view.Delta(0)); err != nil {
+			return err
+		}
+		a.savedEpoch = view.Epoch()
+	}
+	return nil
+}
+
+func (a *Agent) saveWitness() error {
+	a.saveMutex.Lock()
+	defer a.saveMutex.Unlock()
+	if counts, revision := a.witness.listCounts(); revision > a.savedWitnessRevision {
+		if err := a.saveFile(witnessFileName, &protocol.HeartbeatResponse{SyncCounts: counts}); err != nil {
+			return err
+		}
+		a.savedWitnessRevision = revision
+	}
+	return nil
+}
+
+// logSaveError does not stop the node: a full disk must still serve reads and deletes.
+func (a *Agent) logSaveError(err error) {
+	if err != nil {
+		a.options.Logger.Warn("cannot save the node's control state", "error", err)
+	}
+}
+
+// followMap calls handle with the present view and after changes, until the agent is closed.
+func (a *Agent) followMap(handle func(*clustermap.View)) {
+	changed, unsubscribe := a.options.Router.Subscribe()
+	defer unsubscribe()
+	for a.ctx.Err() == nil {
+		if view := a.options.Router.View(); view != nil {
+			handle(view)
+		}
+		select {
+		case <-changed:
+		case <-a.ctx.Done():
+		}
+	}
+}
+
+func (a *Agent) enforceRevocations() {
+	var checkedEpoch uint64
+	a.followMap(func(view *clustermap.View) {
+		if view.MayHaveRevocationAfter(checkedEpoch) {
+			a.options.Server.CloseConnections(a.isKeyRevoked)
+		}
+		checkedEpoch = view.Epoch()
+	})
+}
+
+// isKeyRevoked takes the key of an authenticated connection. If the latest map lacks that key, it has dropped it.
+func (a *Agent) isKeyRevoked(keyID string) bool {
+	key := a.options.Router.View().Key(keyID)
+	return (keyID != protocol.NodeKeyID) && ((key == nil) || key.IsRevoked)
+}
+
+// sleepWithJitter sleeps for 0.8 to 1.2 times interval, which spreads out nodes that started together.
+// It returns false if the agent was closed.
+func (a *Agent) sleepWithJitter(interval time.Duration) bool {
+	return async.Sleep(a.ctx, async.AddJitter(interval, 80, 120)) == nil
+}

@@ -1,0 +1,151 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	heartbeatInterval = time.Second
+	// heartbeatTimeout bounds the age of a heartbeat that is delivered after retries.
+	heartbeatTimeout = time.Second
+)
+
+type heartbeatSource struct {
+	nodeID uint32
+	fill   func(*protocol.HeartbeatRequest)
+}
+
+// Register adds or updates the node in the map. It retries until ctx ends or the control leader refuses the node.
+// On success, the router's view and the cached map include the registration. It may be called again with other stores.
+func (a *Agent) Register(ctx context.Context, node *protocol.Node, disks []*protocol.Disk) (*protocol.RegisterNodeResponse, error) {
+	router := a.options.Router
+	request := &protocol.RegisterNodeRequest{Node: node.CloneVT(), Disks: disks, StartId: max(rand.Uint64(), 1)}
+	request.Node.Revision = protocol.LatestRevision
+	if view := router.View(); view != nil {
+		request.PreviousStartId = view.NodeByName(node.Name).GetStartId()
+	}
+	for {
+		response := new(protocol.RegisterNodeResponse)
+		err := router.CallGroup(ctx, protocol.ControlGroupID, rpc.Request{Method: protocol.Method_REGISTER_NODE, Message: request, Response: response})
+		if err == nil && response.MissingMountPoint != "" {
+			mount := clustermap.MissingMount{NodeName: node.Name, MountPoint: response.MissingMountPoint}
+			return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "%s", mount)
+		}
+		if err == nil && response.NodeId == 0 {
+			request.PreviousStartId = response.StartId
+			continue
+		}
+		if err == nil {
+			_, err = router.WaitForView(ctx, response.Epoch)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("register node %q: %w", node.Name, err)
+		}
+		a.registeredAddress.Store(new(node.Address))
+		a.saveWithTimeout(a.saveMap)
+		return response, nil
+	}
+}
+
+// StartHeartbeats sends a heartbeat now and about once a second afterwards. fill adds the role's reports;
+// it may be nil, and may be called concurrently. A later call replaces nodeID and fill.
+func (a *Agent) StartHeartbeats(nodeID uint32, fill func(*protocol.HeartbeatRequest)) {
+	if a.heartbeat.Swap(&heartbeatSource{nodeID: nodeID, fill: fill}) == nil {
+		a.workers.Go(a.runHeartbeats)
+	}
+}
+
+func (a *Agent) runHeartbeats() {
+	wasDelivered := true
+	for {
+		err := a.sendHeartbeat()
+		if a.ctx.Err() != nil {
+			return
+		}
+		if err != nil && wasDelivered {
+			a.options.Logger.Warn("heartbeats do not reach the control leader", "error", err)
+		}
+		wasDelivered = err == nil
+		// A timeout has already taken an interval, and a new leader is waiting.
+		interval := heartbeatInterval
+		if err != nil {
+			interval /= 4
+		}
+		if !a.sleepWithJitter(interval) {
+			return
+		}
+	}
+}
+
+// checkAddress fails once another process has registered under this node's name. Requests then go to that
+// process, and heartbeats from this one would hide its failure.
+func (a *Agent) checkAddress() error {
+	address := a.registeredAddress.Load()
+	if address == nil {
+		return nil
+	}
+	if node := a.options.Router.View().Node(a.heartbeat.Load().nodeID); node != nil && node.Address != *address {
+		return fmt.Errorf("another process has registered as node %q at %s", node.Name, node.Address)
+	}
+	return nil
+}
+
+func (a *Agent) sendHeartbeat() error {
+	if err := a.checkAddress(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(a.ctx, heartbeatTimeout)
+	defer cancel()
+	response := new(protocol.HeartbeatResponse)
+	sentAt := time.Now()
+	request := rpc.Request{Method: protocol.Method_HEARTBEAT, Message: a.buildHeartbeat(), Response: response}
+	if err := a.options.Router.CallGroup(ctx, protocol.ControlGroupID, request); err != nil {
+		return err
+	}
+	a.witness.record(response.SyncCounts)
+	a.options.Clock.recordSample(response.ClusterUnixMs, sentAt)
+	return nil
+}
+
+func (a *Agent) getHeartbeat(context.Context, *rpc.Call, *protocol.Empty) (rpc.Message, error) {
+	source := a.heartbeat.Load()
+	if source == nil || a.ctx.Err() != nil {
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "the node is starting or stopping and sends no heartbeats")
+	}
+	return a.buildHeartbeat(), nil
+}
+
+// buildHeartbeat requires that StartHeartbeats was called.
+func (a *Agent) buildHeartbeat() *protocol.HeartbeatRequest {
+	source := a.heartbeat.Load()
+	request := &protocol.HeartbeatRequest{NodeId: source.nodeID, Revision: protocol.LatestRevision}
+	if source.fill != nil {
+		source.fill(request)
+	}
+	request.ClockUnixMs = a.options.Clock.readMachineClock().UnixMilli()
+	request.Version = GetVersion()
+	request.RecommendedSysctls = a.recommendSysctls()
+	return request
+}
+
+// recommendSysctls also logs each recommendation once.
+func (a *Agent) recommendSysctls() []string {
+	if a.options.SysctlAdvisor == nil {
+		return nil
+	}
+	settings := a.options.SysctlAdvisor.RecommendSysctls()
+	for _, setting := range settings {
+		_, isLogged := a.loggedSysctls.LoadOrStore(setting, true)
+		if !isLogged {
+			a.options.Logger.Warn("a kernel setting slows this node's connections", "recommended_sysctl", setting)
+		}
+	}
+	return settings
+}

@@ -1,0 +1,214 @@
+package placement
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	// A disk's weight is its free space relative to the mean, within these bounds.
+	// The upper one keeps a new disk in a full cluster from receiving every write.
+	minWeight, maxWeight = 1.0 / 64, 2.0
+	// maxDrawCount bounds the random draws for one fragment, before a scan of all disks.
+	maxDrawCount = 24
+)
+
+// Picker chooses disks at random, in proportion to their free space. It is
+// immutable and safe for concurrent use.
+type Picker struct {
+	view       *clustermap.View
+	candidates []candidate
+	// cumulativeWeights[i] is the sum of the weights of candidates[:i+1].
+	cumulativeWeights []float64
+	// classPickers is nil unless the picker is tiered. Each of those has this one as its spillPicker.
+	classPickers map[protocol.DiskClass]func() *Picker
+	spillPicker  *Picker
+}
+
+type candidate struct {
+	diskID uint32
+	node   *protocol.Node
+	weight float64
+	// rackShare is the rack's fraction of the weight of all classes.
+	rackShare float64
+}
+
+// NewPicker indexes the active disks that are online on a server that is up.
+func NewPicker(view *clustermap.View) *Picker { return newPicker(view, false) }
+
+// NewFallbackPicker also includes offline disks and servers marked down. Those
+// marks are out of date while the control group is unavailable.
+func NewFallbackPicker(view *clustermap.View) *Picker { return newPicker(view, true) }
+
+func newPicker(view *clustermap.View, includeDown bool) *Picker {
+	var candidates []candidate
+	for _, disk := range view.Disks() {
+		node := view.Node(disk.NodeId)
+		isActive := node != nil && node.State == protocol.State_STATE_ACTIVE && disk.State == protocol.State_STATE_ACTIVE
+		if isActive && (includeDown || !node.IsDown && !disk.IsOffline) {
+			candidates = append(candidates, candidate{diskID: disk.Id, node: node})
+		}
+	}
+	picker := &Picker{view: view}
+	picker.addCandidates(candidates, 1)
+	rackShares := map[string]float64{}
+	for _, candidate := range picker.candidates {
+		rackShares[candidate.node.Rack] += candidate.weight
+	}
+	for index, candidate := range picker.candidates {
+		picker.candidates[index].rackShare = rackShares[candidate.node.Rack]
+	}
+	picker.addClassPickers()
+	return picker
+}
+
+// addCandidates divides totalWeight among candidates by their free space. It modifies candidates.
+func (p *Picker) addCandidates(candidates []candidate, totalWeight float64) {
+	var totalFreeBytes, unscaledWeight, cumulativeWeight float64
+	for _, candidate := range candidates {
+		totalFreeBytes += float64(p.view.Disk(candidate.diskID).FreeBytes)
+	}
+	meanFreeBytes := max(totalFreeBytes, 1) / float64(len(candidates))
+	for index := range candidates {
+		weight := 1.0
+		disk := p.view.Disk(candidates[index].diskID)
+		if disk.CapacityBytes > 0 {
+			weight = min(max(float64(disk.FreeBytes)/meanFreeBytes, minWeight), maxWeight)
+		}
+		candidates[index].weight = weight
+		unscaledWeight += weight
+	}
+	if len(p.candidates) > 0 {
+		cumulativeWeight = p.cumulativeWeights[len(p.candidates)-1]
+	}
+	for _, candidate := range candidates {
+		candidate.weight *= totalWeight / unscaledWeight
+		cumulativeWeight += candidate.weight
+		p.candidates = append(p.candidates, candidate)
+		p.cumulativeWeights = append(p.cumulativeWeights, cumulativeWeight)
+	}
+}
+
+// Pick returns count disks that obey the placement rule together with
+// keptDiskIDs, or UNAVAILABLE. isExcluded may be nil. Where possible a rack
+// receives no more than its share of the fragments, rounded up.
+func (p *Picker) Pick(count int, keptDiskIDs []uint32, isExcluded func(diskID uint32) bool) ([]uint32, error) {
+	usedNodes := p.appendNodes(make([]*protocol.Node, 0, protocol.MaxStripeFragments), keptDiskIDs)
+	diskIDs := make([]uint32, 0, count)
+	for range count {
+		chosen := p.pickCandidate(usedNodes, count+len(keptDiskIDs), isExcluded)
+		if chosen == nil {
+			return nil, protocol.Errorf(protocol.Code_UNAVAILABLE,
+				"too few storage servers: %d fragments need distinct failure domains, and %d are usable", count+len(keptDiskIDs), len(usedNodes))
+		}
+		usedNodes = append(usedNodes, chosen.node)
+		diskIDs = append(diskIDs, chosen.diskID)
+	}
+	return diskIDs, nil
+}
+
+// PickSubstitute returns a disk that can replace diskID in a stripe with otherDiskIDs, in a rack that holds no more
+// of those than the rack of diskID. It returns diskID, which must be in the map, if there is none.
+func (p *Picker) PickSubstitute(diskID uint32, otherDiskIDs []uint32, isExcluded func(diskID uint32) bool) uint32 {
+	otherNodes := p.appendNodes(nil, otherDiskIDs)
+	maxRackCount, _ := countNeighbors(otherNodes, p.view.NodeByDisk(diskID))
+	chosen := p.pickCandidate(otherNodes, len(otherDiskIDs)+1, func(candidateID uint32) bool {
+		rackCount, _ := countNeighbors(otherNodes, p.view.NodeByDisk(candidateID))
+		return rackCount > maxRackCount || isExcluded(candidateID)
+	})
+	if chosen == nil {
+		return diskID
+	}
+	return chosen.diskID
+}
+
+// KeepsSpread reports whether one fragment of a stripe on diskIDs can move to targetID without sharing its machine
+// or its rack with more fragments than now. Both of its disks must be in the map.
+func (p *Picker) KeepsSpread(diskIDs []uint32, fragmentIndex int, targetID uint32) bool {
+	source := p.view.NodeByDisk(diskIDs[fragmentIndex])
+	target := p.view.NodeByDisk(targetID)
+	if source == target {
+		return true
+	}
+	otherNodes := p.appendNodes(nil, slices.Concat(diskIDs[:fragmentIndex], diskIDs[fragmentIndex+1:]))
+	sourceRackCount, _ := countNeighbors(otherNodes, source)
+	targetRackCount, isMachineUsed := countNeighbors(otherNodes, target)
+	return !isMachineUsed && targetRackCount <= sourceRackCount
+}
+
+// appendNodes appends the server of each disk that is in the map.
+func (p *Picker) appendNodes(nodes []*protocol.Node, diskIDs []uint32) []*protocol.Node {
+	for _, diskID := range diskIDs {
+		if node := p.view.NodeByDisk(diskID); node != nil {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// pickCandidate spills over to another class if that alone is valid, or spreads the stripe better over the racks.
+func (p *Picker) pickCandidate(
+	usedNodes []*protocol.Node, fragmentCount int, isExcluded func(diskID uint32) bool,
+) *candidate {
+	chosen, penalty := p.drawCandidate(usedNodes, fragmentCount, isExcluded)
+	if penalty == 0 || p.spillPicker == nil {
+		return chosen
+	}
+	spilled, spillPenalty := p.spillPicker.drawCandidate(usedNodes, fragmentCount, isExcluded)
+	if spillPenalty < penalty {
+		return spilled
+	}
+	return chosen
+}
+
+// drawCandidate returns a valid candidate, or nil with the highest penalty. The penalty is 0 if its rack is below
+// its share of the fragments, and otherwise the number of fragments that the rack has.
+func (p *Picker) drawCandidate(
+	usedNodes []*protocol.Node, fragmentCount int, isExcluded func(diskID uint32) bool,
+) (chosen *candidate, penalty int) {
+	if len(p.candidates) == 0 {
+		return nil, math.MaxInt
+	}
+	totalWeight := p.cumulativeWeights[len(p.candidates)-1]
+	rackLimit := int(p.view.Settings().MaxFragmentsPerRack)
+	var fallback *candidate
+	index, fallbackRackCount := 0, math.MaxInt
+	for tryIndex := range maxDrawCount + len(p.candidates) {
+		if tryIndex < maxDrawCount {
+			index, _ = slices.BinarySearch(p.cumulativeWeights, rand.Float64()*totalWeight)
+		} else {
+			index = (index + 1) % len(p.candidates)
+		}
+		candidate := &p.candidates[index]
+		rackCount, isMachineUsed := countNeighbors(usedNodes, candidate.node)
+		if isMachineUsed || rackLimit > 0 && rackCount >= rackLimit || isExcluded != nil && isExcluded(candidate.diskID) {
+			continue
+		}
+		// The tolerance keeps a rounding error from raising an integral share.
+		if float64(rackCount) < candidate.rackShare*float64(fragmentCount)-1e-9 {
+			return candidate, 0
+		}
+		if rackCount < fallbackRackCount {
+			fallback, fallbackRackCount = candidate, rackCount
+		}
+	}
+	return fallback, fallbackRackCount
+}
+
+// countNeighbors returns how many of usedNodes share node's rack, and whether one shares its machine.
+func countNeighbors(usedNodes []*protocol.Node, node *protocol.Node) (rackCount int, isMachineUsed bool) {
+	machine := node.GetMachineOrName()
+	for _, used := range usedNodes {
+		if used.GetMachineOrName() == machine {
+			return 0, true
+		}
+		if used.Rack == node.Rack {
+			rackCount++
+		}
+	}
+	return rackCount, false
+}

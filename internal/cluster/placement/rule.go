@@ -1,0 +1,50 @@
+// Package placement checks and chooses the disks of a stripe.
+package placement
+
+import (
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// ValidateStripe checks that the disks are on distinct machines, with at most
+// max_fragments_per_rack in a rack. An unknown disk is STALE_MAP, whatever else is wrong:
+// other violations reach the log, and would queue a delete that no disk acknowledges.
+func ValidateStripe(view *clustermap.View, diskIDs []uint32) error {
+	rackLimit := int(view.Settings().MaxFragmentsPerRack)
+	nodes := make([]*protocol.Node, 0, protocol.MaxStripeFragments)
+	for _, diskID := range diskIDs {
+		node := view.NodeByDisk(diskID)
+		if node == nil {
+			return protocol.Errorf(protocol.Code_STALE_MAP, "disk %d is not in the cluster map at epoch %d", diskID, view.Epoch())
+		}
+		nodes = append(nodes, node)
+	}
+	for fragmentIndex, node := range nodes {
+		diskID := diskIDs[fragmentIndex]
+		rackCount := 1
+		for index, other := range nodes[:fragmentIndex] {
+			if other.GetMachineOrName() == node.GetMachineOrName() {
+				return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+					"disks %d and %d of one stripe are both on machine %q",
+					diskIDs[index], diskID, node.GetMachineOrName())
+			}
+			if other.Rack == node.Rack {
+				rackCount++
+			}
+		}
+		if rackLimit > 0 && rackCount > rackLimit {
+			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "stripe has %d fragments in rack %q, the limit is %d", rackCount, node.Rack, rackLimit)
+		}
+	}
+	return nil
+}
+
+// CheckReplaced returns ATTEMPT_EXPIRED if one of the disks has been replaced, so that a fragment staged on it is lost.
+func CheckReplaced(view *clustermap.View, diskIDs []uint32) error {
+	for _, diskID := range diskIDs {
+		if view.Disk(diskID).GetIsReplaced() {
+			return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED, "disk %d was replaced after the staging", diskID)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,291 @@
+package routing
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	minElectedBackoff  = 2 * time.Millisecond
+	minStaleMapBackoff = 5 * time.Millisecond
+	minOverloadBackoff = 20 * time.Millisecond
+	// staleMapTryCount refusals suggest that the server is cut off, so the leader is looked up again.
+	staleMapTryCount = 3
+)
+
+// CallGroup sends an idempotent request to the leader of a shard or of protocol.ControlGroupID, and retries until it
+// is answered or ctx ends. It then fails with UNAVAILABLE if no try can have taken effect, else with OUTCOME_UNKNOWN.
+//
+// STALE_MAP is retried too, unless the request (or its Command) names a bucket that the map shows as
+// deleted, which gives BUCKET_NOT_FOUND. A refusal speaks for the last try only: see MayHaveTakenEffect.
+func (r *Router) CallGroup(ctx context.Context, groupID uint32, request rpc.Request) error {
+	cache, err := r.getLeaderCache(ctx, groupID)
+	if err != nil {
+		return err
+	}
+	request.Deadline, _ = ctx.Deadline()
+	tries := newTrySet(r.pool)
+	leaderChanged := cache.watch()
+	if address := r.getUsableLeader(cache); address != "" && ctx.Err() == nil {
+		first := try{address: address, pending: r.pool.StartWithEvents(address, request, tries.events)}
+		select {
+		case <-tries.events:
+		case <-leaderChanged:
+		case <-ctx.Done():
+		}
+		if first.pending.IsDone() && first.getError() == nil {
+			return first.decodeResult(nil)
+		}
+		tries.open = append(tries.open, first)
+	}
+	call := groupCall{router: r, cache: cache, request: request, tries: tries}
+	return call.run(ctx)
+}
+
+// uncertainError is a refusal that followed a try without an answer.
+type uncertainError struct{ error }
+
+func (e uncertainError) Unwrap() error { return e.error }
+
+// MayHaveTakenEffect reports whether a request for which CallGroup returned err may have taken effect, or still may.
+// That holds for OUTCOME_UNKNOWN, for INTERNAL, and for any refusal that followed a try without an answer.
+func MayHaveTakenEffect(err error) bool {
+	_, isUncertain := errors.AsType[uncertainError](err)
+	code := protocol.GetCode(err)
+	return isUncertain || code == protocol.Code_OUTCOME_UNKNOWN || code == protocol.Code_INTERNAL
+}
+
+// groupCall is the state of a CallGroup whose first try did not simply succeed.
+type groupCall struct {
+	router    *Router
+	cache     *leaderCache
+	request   rpc.Request
+	tries     trySet
+	startTime time.Time
+	// handoverTime is when the call noticed that none of its tries is at the cached leader, or zero.
+	handoverTime time.Time
+	// announcementCount is the latest value of cache.announcementCount that the call has acted on.
+	announcementCount uint32
+	// retryTimes holds the earliest time for the next try at each address.
+	retryTimes                 map[string]time.Time
+	backoffCount               int
+	authenticationFailureCount int
+	mayHaveTakenEffect         bool
+	lastError                  error
+}
+
+func (c *groupCall) run(ctx context.Context) error {
+	c.startTime = time.Now()
+	c.announcementCount = c.cache.announcementCount.Load()
+	for {
+		ended := c.tries.takeEnded()
+		for index := range ended {
+			if err := ended[index].getError(); err == nil || c.recordFailure(ended[index].address, err) {
+				return c.finish(ended, err)
+			}
+		}
+		if c.router.getStopCause(ctx) != nil {
+			return c.newStopError(ctx)
+		}
+		if err := c.checkBucket(); err != nil {
+			return c.finish(nil, err)
+		}
+		leaderChanged := c.cache.watch()
+		address, delay := c.chooseAddress()
+		if address != "" {
+			c.handoverTime = time.Time{}
+			c.tries.start(address, c.request)
+			continue
+		}
+		var timer <-chan time.Time
+		if delay > 0 {
+			timer = time.After(delay)
+		}
+		select {
+		case <-c.tries.events:
+		case <-leaderChanged:
+		case <-timer:
+		case <-ctx.Done():
+		case <-c.router.ctx.Done():
+		}
+	}
+}
+
+// chooseAddress returns the server to try now, or else how long to wait, where 0 means until the next event.
+func (c *groupCall) chooseAddress() (address string, delay time.Duration) {
+	expectsAnswer := c.tries.hasResponsiveServer()
+	leader := c.router.getUsableLeader(c.cache)
+	if (leader == "") || c.tries.isOpenAt(leader) {
+		if expectsAnswer {
+			return "", 0
+		}
+		return c.chooseProbeAddress()
+	}
+	announcementCount := c.cache.announcementCount.Load()
+	if announcementCount != c.announcementCount {
+		// A refusal from before the server's election must not delay the next try.
+		c.announcementCount = announcementCount
+		delete(c.retryTimes, leader)
+	}
+	delay = time.Until(c.retryTimes[leader])
+	if expectsAnswer {
+		// After a graceful handover the previous leader answers, so that the request is not duplicated.
+		c.handoverTime = cmp.Or(c.handoverTime, time.Now())
+		delay = max(delay, handoverGracePeriod-time.Since(c.handoverTime))
+	}
+	if delay > 0 {
+		return "", delay
+	}
+	return leader, 0
+}
+
+// chooseProbeAddress returns a replica that may know the leader, or else how long to wait.
+func (c *groupCall) chooseProbeAddress() (address string, delay time.Duration) {
+	delay = computeRetryInterval(c.startTime)
+	candidates := slices.DeleteFunc(c.router.listCandidates(c.cache.groupID), func(address string) bool {
+		remaining := max(time.Until(c.retryTimes[address]), time.Until(c.cache.getProbeTime(address)))
+		if remaining > 0 {
+			delay = min(delay, remaining)
+		}
+		return remaining > 0 || c.tries.isOpenAt(address)
+	})
+	if len(candidates) == 0 || !c.hasOneReplica() && !c.cache.probeLimiter.Allow() {
+		return "", delay
+	}
+	return c.cache.rotate(candidates), 0
+}
+
+// hasOneReplica reports whether there is no follower whose hint could release the calls that wait for a leader.
+func (c *groupCall) hasOneReplica() bool {
+	view := c.router.View()
+	return view != nil && len(view.Group(c.cache.groupID).GetReplicas()) == 1
+}
+
+// expectsAnnouncement reports whether the group has no usable leader, and each replica would announce its election.
+func (c *groupCall) expectsAnnouncement() bool {
+	view := c.router.View()
+	if (view == nil) || (view.Settings().GetRevision() < protocol.Revision1) {
+		return false
+	}
+	return c.router.getUsableLeader(c.cache) == ""
+}
+
+// recordFailure updates the leader cache and the backoff, and reports whether err ends the call.
+func (c *groupCall) recordFailure(address string, err error) (isFinal bool) {
+	c.lastError = err
+	var delay time.Duration
+	switch protocol.GetCode(err) {
+	case protocol.Code_NOT_LEADER:
+		refusal, _ := errors.AsType[*protocol.Error](err)
+		if c.router.isNodeAt(refusal.LeaderNodeId, address) {
+			// The server was elected after the request had arrived.
+			c.cache.setAddress(address)
+			delay = c.computeBackoff(minElectedBackoff)
+			break
+		}
+		c.router.recordRedirect(c.cache, address, refusal.LeaderNodeId)
+		if c.expectsAnnouncement() {
+			c.cache.pauseProbes(address)
+		}
+	case protocol.Code_OUTCOME_UNKNOWN:
+		c.mayHaveTakenEffect = true
+		c.cache.forget(address)
+	case protocol.Code_UNAVAILABLE:
+		c.cache.forget(address)
+	case protocol.Code_OVERLOADED:
+		delay = c.computeBackoff(minOverloadBackoff)
+	case protocol.Code_STALE_MAP:
+		c.router.PromptRefresh()
+		if delay = c.computeBackoff(minStaleMapBackoff); c.backoffCount%staleMapTryCount == 0 {
+			c.cache.forget(address)
+		}
+	case protocol.Code_UNAUTHENTICATED:
+		// One refusal may come from an address that now belongs to another cluster.
+		c.cache.forget(address)
+		if c.authenticationFailureCount++; c.authenticationFailureCount > 1 {
+			return true
+		}
+	default:
+		if c.router.getUsableLeader(c.cache) == "" {
+			// An answer such as NOT_FOUND comes from the leader; if not, the next call is redirected.
+			c.cache.setAddress(address)
+		}
+		return true
+	}
+	if c.retryTimes == nil {
+		c.retryTimes = map[string]time.Time{}
+	}
+	c.retryTimes[address] = time.Now().Add(cmp.Or(delay, computeRetryInterval(c.startTime)))
+	return false
+}
+
+func (c *groupCall) computeBackoff(minBackoff time.Duration) time.Duration {
+	c.backoffCount++
+	return async.AddJitter(min(minBackoff<<min(c.backoffCount-1, 10), maxRetryInterval), 75, 125)
+}
+
+// checkBucket returns BUCKET_NOT_FOUND if the request was refused because its bucket is deleted.
+func (c *groupCall) checkBucket() error {
+	view := c.router.View()
+	if c.lastError == nil || protocol.GetCode(c.lastError) != protocol.Code_STALE_MAP || view == nil {
+		return nil
+	}
+	var bucketID uint32
+	switch message := c.request.Message.(type) {
+	case *protocol.ProposeRequest:
+		bucketID = message.GetCommand().GetBucketId()
+	case interface{ GetBucketId() uint32 }:
+		bucketID = message.GetBucketId()
+	}
+	if view.IsBucketDeleted(bucketID) {
+		return protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "bucket ID %d was deleted", bucketID)
+	}
+	return nil
+}
+
+// settle cancels the open tries and returns a successful one among them and ended, if there is any.
+func (c *groupCall) settle(ended []try) (success *try) {
+	for _, t := range append(ended, c.tries.cancelAll()...) {
+		switch err := t.getError(); {
+		case err != nil:
+			c.mayHaveTakenEffect = c.mayHaveTakenEffect || MayHaveTakenEffect(err)
+		case success == nil || t.reply == nil:
+			// A try without reply has already filled the caller's Response.
+			success = &t
+		}
+	}
+	return success
+}
+
+// finish returns the result of a successful try or else refusal.
+func (c *groupCall) finish(ended []try, refusal error) error {
+	if success := c.settle(ended); success != nil {
+		if c.handoverTime.IsZero() {
+			c.cache.setAddress(success.address)
+		}
+		return success.decodeResult(c.request.Response)
+	}
+	if c.mayHaveTakenEffect {
+		return uncertainError{refusal}
+	}
+	return refusal
+}
+
+func (c *groupCall) newStopError(ctx context.Context) error {
+	if success := c.settle(nil); success != nil {
+		return success.decodeResult(c.request.Response)
+	}
+	operation := fmt.Sprintf("%s on shard %d", c.request.Method, c.cache.groupID)
+	if c.cache.groupID == protocol.ControlGroupID {
+		operation = fmt.Sprintf("%s on the control group", c.request.Method)
+	}
+	return newRetryStopError(operation, c.mayHaveTakenEffect, c.lastError, c.router.getStopCause(ctx))
+}

@@ -1,0 +1,131 @@
+package routing
+
+import (
+	"context"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	// lazyRefreshInterval spaces the refreshes that other processes' requests can cause.
+	lazyRefreshInterval = 100 * time.Millisecond
+	refreshTimeout      = 2 * time.Second
+)
+
+// refreshRound is one GET_MAP call, shared by everyone who asked before it was sent.
+type refreshRound struct {
+	done chan struct{}
+	err  error
+}
+
+func newRefreshRound() *refreshRound { return &refreshRound{done: make(chan struct{})} }
+
+// Refresh returns a map that includes every change committed before the call. Concurrent calls share a request.
+// It retries until ctx ends, and then fails with UNAVAILABLE.
+func (r *Router) Refresh(ctx context.Context) (*clustermap.View, error) {
+	var lastError error
+	for {
+		err := r.awaitRefresh(ctx, r.urgentRefresh)
+		switch {
+		case err == nil:
+			return r.View(), nil
+		case ctx.Err() != nil || r.ctx.Err() != nil:
+			if lastError == nil {
+				lastError = r.getWatchError()
+			}
+			return nil, newRetryStopError("refresh the cluster map", false, lastError, r.getStopCause(ctx))
+		case !isRetryable(err):
+			return nil, err
+		}
+		lastError = err
+	}
+}
+
+// PromptRefresh schedules a rate-limited refresh and returns at once.
+func (r *Router) PromptRefresh() {
+	r.start()
+	async.Notify(r.lazyRefresh)
+}
+
+// awaitRefresh waits for a round that is sent after the call.
+func (r *Router) awaitRefresh(ctx context.Context, trigger chan<- struct{}) error {
+	r.start()
+	r.mutex.Lock()
+	round := r.nextRound
+	async.Notify(trigger)
+	r.mutex.Unlock()
+	select {
+	case <-round.done:
+		return round.err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-r.ctx.Done():
+		return errRouterClosed
+	}
+}
+
+func (r *Router) runRefreshes() {
+	var startTime time.Time
+	for r.ctx.Err() == nil {
+		select {
+		case <-r.urgentRefresh:
+		case <-r.lazyRefresh:
+			select {
+			case <-time.After(time.Until(startTime.Add(lazyRefreshInterval))):
+			case <-r.urgentRefresh:
+			case <-r.ctx.Done():
+			}
+		case <-r.ctx.Done():
+		}
+		startTime = time.Now()
+		round := r.takeRound()
+		round.err = r.fetchMap()
+		close(round.done)
+	}
+}
+
+func (r *Router) takeRound() *refreshRound {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, trigger := range [...]chan struct{}{r.urgentRefresh, r.lazyRefresh} {
+		select {
+		case <-trigger:
+		default:
+		}
+	}
+	round := r.nextRound
+	r.nextRound = newRefreshRound()
+	return round
+}
+
+func (r *Router) fetchMap() error {
+	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
+	defer cancel()
+	delta := new(protocol.ClusterMap)
+	message := &protocol.GetMapRequest{KnownEpoch: r.view.Load().Epoch()}
+	sentAt := time.Now()
+	if err := r.CallGroup(ctx, protocol.ControlGroupID, rpc.Request{Method: protocol.Method_GET_MAP, Message: message, Response: delta}); err != nil {
+		return err
+	}
+	r.recordClusterTime(delta, sentAt)
+	r.Install(delta)
+	if r.view.Load() == nil {
+		return protocol.Errorf(protocol.Code_INTERNAL, "GET_MAP returned epoch %d and base_epoch %d, expected a complete map", delta.Epoch, delta.BaseEpoch)
+	}
+	return nil
+}
+
+// getStopCause returns why a call must stop retrying, or nil.
+func (r *Router) getStopCause(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if r.ctx.Err() != nil {
+		return errRouterClosed
+	}
+	return nil
+}

@@ -1,0 +1,163 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	// watchWait bounds how long a server that is cut off from the control group can hide a change.
+	watchWait    = 3 * time.Second
+	watchTimeout = watchWait + 10*time.Second
+	// firstFetchHedgeDelay staggers the requests for the first map, so that a paused seed costs only this much.
+	firstFetchHedgeDelay = 25 * time.Millisecond
+	minWatchRetryDelay   = 20 * time.Millisecond
+	maxWatchRetryDelay   = time.Second
+	// Up to maxPreconnectedSeeds seeds are dialed while the first map is fetched, since one leads the first shard used.
+	maxPreconnectedSeeds = 5
+)
+
+func (r *Router) watchMap() {
+	retryDelay, lastAddress := minWatchRetryDelay, ""
+	for r.ctx.Err() == nil {
+		startTime, view := time.Now(), r.view.Load()
+		var err error
+		lastAddress, err = r.pollMap(view, lastAddress)
+		r.setWatchError(err)
+		if r.view.Load() != view || err == nil && time.Since(startTime) >= watchWait/2 {
+			retryDelay = minWatchRetryDelay
+			continue
+		}
+		_ = async.Sleep(r.ctx, async.AddJitter(retryDelay, 75, 125))
+		retryDelay = min(2*retryDelay, maxWatchRetryDelay)
+	}
+}
+
+func (r *Router) getWatchError() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.watchError
+}
+
+func (r *Router) setWatchError(err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err != nil && r.watchError == nil && r.ctx.Err() == nil {
+		r.options.Logger.Debug("no metadata server provides the cluster map", "error", err)
+	}
+	r.watchError = err
+	r.broadcastLocked()
+}
+
+// PreferControlReplicas makes the router poll the control group's replicas for the map. A server that answers
+// WATCH_MAP needs that: servers that poll each other would all learn of a change only after watchWait.
+func (r *Router) PreferControlReplicas() { r.prefersControlReplicas.Store(true) }
+
+func hostsControlReplica(view *clustermap.View, address string) bool {
+	return slices.ContainsFunc(view.Group(protocol.ControlGroupID).GetReplicas(), func(replica *protocol.Replica) bool {
+		return view.Node(replica.NodeID()).GetAddress() == address
+	})
+}
+
+// listWatchAddresses returns the metadata servers in random order, except that the unresponsive ones
+// and lastAddress, whose map may be stale, come last.
+func (r *Router) listWatchAddresses(view *clustermap.View, lastAddress string) []string {
+	addresses := slices.Clone(r.options.MetadataAddresses)
+	if view != nil {
+		for _, node := range view.Nodes() {
+			if node.Role == protocol.Role_ROLE_METADATA && node.State != protocol.State_STATE_REMOVED && !slices.Contains(addresses, node.Address) {
+				addresses = append(addresses, node.Address)
+			}
+		}
+	}
+	var replicas, preferred, others []string
+	for _, index := range rand.Perm(len(addresses)) {
+		address := addresses[index]
+		switch {
+		case address == lastAddress:
+			others = slices.Insert(others, 0, address)
+		case !r.pool.IsResponsive(address):
+			others = append(others, address)
+		case (view != nil) && r.prefersControlReplicas.Load() && hostsControlReplica(view, address):
+			replicas = append(replicas, address)
+		default:
+			preferred = append(preferred, address)
+		}
+	}
+	return slices.Concat(replicas, preferred, others)
+}
+
+// pollMap long-polls one server after another until one answers, and returns its address.
+// An unresponsive server's request stays open.
+func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, error) {
+	startTime := time.Now()
+	addresses := r.listWatchAddresses(view, lastAddress)
+	ctx, cancel := context.WithTimeout(r.ctx, watchTimeout)
+	defer cancel()
+	tries := newTrySet(r.pool)
+	defer tries.cancelAll()
+	message := &protocol.WatchMapRequest{KnownEpoch: view.Epoch(), WaitMs: uint32(watchWait.Milliseconds())}
+	request := rpc.Request{Method: protocol.Method_WATCH_MAP, Message: message, IsBackground: true}
+	request.IsEmbeddable = view == nil
+	lastError := errors.New("no metadata server address is configured")
+	var refusals []error
+	for nextIndex, isHedgeDue := 0, false; ; {
+		for _, ended := range tries.takeEnded() {
+			err := r.installAnswer(ended, startTime)
+			if err == nil {
+				return ended.address, nil
+			}
+			if lastError = err; protocol.GetCode(err) == protocol.Code_UNAUTHENTICATED {
+				refusals = append(refusals, err)
+			}
+		}
+		isExhausted := nextIndex == len(addresses) && len(tries.open) == 0
+		switch {
+		case len(refusals) > len(addresses)/2 || isExhausted && len(refusals) > 0:
+			return "", refusals[0]
+		case isExhausted:
+			return "", lastError
+		case nextIndex < len(addresses) && (isHedgeDue || !tries.hasResponsiveServer()):
+			tries.start(addresses[nextIndex], request)
+			nextIndex, isHedgeDue = nextIndex+1, false
+			continue
+		}
+		if (view == nil) && (len(addresses) <= maxPreconnectedSeeds) {
+			for _, address := range addresses[nextIndex:] {
+				r.pool.Connect(address)
+			}
+		}
+		var hedgeTimer <-chan time.Time
+		if view == nil && nextIndex < len(addresses) {
+			hedgeTimer = time.After(firstFetchHedgeDelay)
+		}
+		select {
+		case <-tries.events:
+		case <-hedgeTimer:
+			isHedgeDue = true
+		case <-ctx.Done():
+			return "", protocol.Errorf(protocol.Code_UNAVAILABLE, "no answer to WATCH_MAP within %s", watchTimeout)
+		}
+	}
+}
+
+func (r *Router) installAnswer(ended try, sentAt time.Time) error {
+	delta := new(protocol.ClusterMap)
+	if err := ended.decodeResult(delta); err != nil {
+		return err
+	}
+	r.recordClusterTime(delta, sentAt)
+	r.Install(delta)
+	if r.view.Load() == nil {
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "metadata server %s has no cluster map yet", ended.address)
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// presignedParameters authenticate a presigned URL.
+var presignedParameters = newSet("X-Amz-Algorithm", "X-Amz-Credential", "X-Amz-Date", "X-Amz-Expires",
+	"X-Amz-SignedHeaders", "X-Amz-Signature", "X-Amz-Content-Sha256")
+
+// authenticate verifies the request's signature, and sets authorization and chunkSigner.
+func (c *call) authenticate() error {
+	var err error
+	if c.authorization, err = sigv4.Parse(c.request, c.query); err != nil {
+		return err
+	}
+	key, err := c.findAccessKey()
+	if err != nil {
+		return err
+	}
+	if err := c.checkOwnClock(); err != nil {
+		return err
+	}
+	if c.chunkSigner, err = c.verifier.Verify(c.request, c.query, c.authorization, key.Secret, c.WallClock()); err != nil {
+		return err
+	}
+	if !c.authorization.IsPresigned {
+		return nil
+	}
+	// Presigners move x-amz-* headers into the query. Move them back, so that they are obeyed or refused.
+	for name, values := range c.query {
+		if headerName := http.CanonicalHeaderKey(name); presignedParameters[name] {
+			delete(c.query, name)
+		} else if strings.HasPrefix(headerName, "X-Amz-") {
+			c.request.Header[headerName] = values
+			delete(c.query, name)
+		}
+	}
+	return nil
+}
+
+func (c *call) isClockUnconfirmed() bool { return (c.HasClusterTime != nil) && !c.HasClusterTime() }
+
+// checkOwnClock asks for a retry if a request disagrees with a clock that the cluster has yet to correct,
+// because either side may be wrong.
+func (c *call) checkOwnClock() error {
+	if c.isClockUnconfirmed() && ((c.authorization.CheckTime(c.WallClock()) != nil) || c.mayIssueExpiredIDs()) {
+		return c.newClockError()
+	}
+	return nil
+}
+
+// mayIssueExpiredIDs reports whether a write was signed so far ahead of the gateway's clock that its ID could lose
+// over an eighth of write_id_retention. A valid signature allows that only if the retention is below two hours.
+func (c *call) mayIssueExpiredIDs() bool {
+	if (c.request.Method == http.MethodGet) || (c.request.Method == http.MethodHead) {
+		return false
+	}
+	lagMs := c.authorization.SignedAt.Sub(c.WallClock()).Milliseconds()
+	return lagMs > int64(c.Router.View().Settings().GetWriteIdRetentionMs()/8)
+}
+
+// mayIssueWrongIDs reports whether neither the cluster nor a recent signature supports the gateway's clock.
+// That takes an old presigned URL.
+func (c *call) mayIssueWrongIDs() bool {
+	return c.isClockUnconfirmed() && (c.WallClock().Sub(c.authorization.SignedAt) > sigv4.MaxClockSkew)
+}
+
+func (c *call) newClockError() error {
+	return apierror.ServiceUnavailable.Errorf(
+		"the request was signed at %s, and the cluster has not yet confirmed the gateway's time %s",
+		c.authorization.SignedAt.UTC().Format(time.RFC3339), c.WallClock().UTC().Format(time.RFC3339))
+}
+
+// findAccessKey returns the unrevoked key that the request names. The node credential is not an access key.
+func (c *call) findAccessKey() (*protocol.AccessKey, error) {
+	keyID := c.authorization.AccessKey
+	if view := c.Router.View(); keyID != protocol.NodeKeyID && (view == nil || view.Key(keyID) == nil) {
+		// The key may be newer than the cached map, which GetSecrets refreshes.
+		if _, err := c.Router.GetSecrets(c.ctx, keyID); err != nil && protocol.GetCode(err) != protocol.Code_UNAUTHENTICATED {
+			return nil, apierror.ServiceUnavailable.Errorf("the access key is not cached and the cluster map is unavailable")
+		}
+	}
+	if view := c.Router.View(); view != nil {
+		if key := view.Key(keyID); key != nil && !key.IsRevoked && key.Secret != "" {
+			return key, nil
+		}
+	}
+	return nil, errInvalidAccessKey
+}
+
+// errInvalidAccessKey omits the key's ID, in case the client sent its secret in that field.
+var errInvalidAccessKey = apierror.InvalidAccessKeyID.Errorf("the access key does not exist or is revoked")
+
+// authorize checks the caller's grants, by bucket name, in the latest cached map.
+func (c *call) authorize(bucket string, permission clustermap.Permission) error {
+	if err := c.Router.View().AuthorizeName(c.authorization.AccessKey, bucket, permission); err != nil {
+		return apierror.AccessDenied.Errorf("%v", err)
+	}
+	return nil
+}
+
+// authorizeAny passes a caller with either permission on bucket.
+func (c *call) authorizeAny(bucket string) error {
+	if c.authorize(bucket, clustermap.Write) == nil {
+		return nil
+	}
+	return c.authorize(bucket, clustermap.Read)
+}
+
+// checkRevocation stops a transfer in progress. A key's grants never change, so only revocation matters.
+func (c *call) checkRevocation() error {
+	if key := c.Router.View().Key(c.authorization.AccessKey); key == nil || key.IsRevoked {
+		return errInvalidAccessKey
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"maps"
+	"mime"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+)
+
+const userMetadataPrefix = "X-Amz-Meta-"
+
+// representationHeaders are stored in system metadata under these names, and sent with every read.
+var representationHeaders = []string{"Content-Type", "Content-Encoding", "Content-Language", "Content-Disposition", "Cache-Control", "Expires"}
+
+// parseAttributes returns the metadata and the tags in the request's headers. SystemMetadata is not nil.
+func (c *call) parseAttributes() (client.UploadOptions, error) {
+	attributes := client.UploadOptions{SystemMetadata: map[string]string{}}
+	userMetadataBytes := 0
+	for name, values := range c.request.Header {
+		userName, isUserMetadata := strings.CutPrefix(name, userMetadataPrefix)
+		if !isUserMetadata && !slices.Contains(representationHeaders, name) {
+			continue
+		}
+		value := strings.Join(values, ",")
+		if !utf8.ValidString(value) || !isToken(name) {
+			return attributes, apierror.InvalidArgument.Errorf("the header %.64q has an invalid name, or a value that is not UTF-8", strings.ToLower(name))
+		}
+		if name == "Content-Encoding" {
+			value = removeChunkedEncoding(value)
+		}
+		if isUserMetadata {
+			if attributes.UserMetadata == nil {
+				attributes.UserMetadata = map[string]string{}
+			}
+			attributes.UserMetadata[strings.ToLower(userName)] = value
+			userMetadataBytes += len(userName) + len(value)
+		} else if value != "" {
+			attributes.SystemMetadata[name] = value
+		}
+	}
+	if userMetadataBytes > maxUserMetadataBytes {
+		return attributes, apierror.MetadataTooLarge.Errorf("the user metadata has %d bytes, the limit is %d", userMetadataBytes, maxUserMetadataBytes)
+	}
+	var err error
+	attributes.Tags, err = parseTaggingHeader(c.request.Header.Get("X-Amz-Tagging"))
+	return attributes, err
+}
+
+// removeChunkedEncoding drops aws-chunked, which describes the request and not the object.
+func removeChunkedEncoding(contentEncoding string) string {
+	encodings := slices.DeleteFunc(strings.Split(contentEncoding, ","), func(encoding string) bool {
+		return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
+	})
+	return strings.TrimSpace(strings.Join(encodings, ","))
+}
+
+// setAttributeHeaders sends an object's metadata, with the request's response-* overrides.
+func (c *call) setAttributeHeaders(info *client.ObjectInfo) {
+	c.setHeader("Content-Type", "binary/octet-stream")
+	for _, name := range representationHeaders {
+		value := info.SystemMetadata[name]
+		if len(c.query) > 0 {
+			if override := c.query.Get("response-" + strings.ToLower(name)); override != "" {
+				value = override
+			}
+		}
+		if value != "" {
+			c.setHeader(name, encodeHeaderValue(value))
+		}
+	}
+	if len(info.Tags) > 0 {
+		c.setHeader("X-Amz-Tagging-Count", strconv.Itoa(len(info.Tags)))
+	}
+	if len(info.UserMetadata) == 0 {
+		return
+	}
+	header, missingCount := c.response.Header(), 0
+	for _, name := range slices.Sorted(maps.Keys(info.UserMetadata)) {
+		// The native API accepts names that no header can carry.
+		if !isToken(name) {
+			missingCount++
+			continue
+		}
+		headerName := strings.ToLower(userMetadataPrefix + name)
+		header[headerName] = append(header[headerName], encodeHeaderValue(info.UserMetadata[name]))
+	}
+	if missingCount > 0 {
+		c.setHeader("X-Amz-Missing-Meta", strconv.Itoa(missingCount))
+	}
+}
+
+// encodeHeaderValue applies RFC 2047 to a value with control characters, which a header cannot carry.
+func encodeHeaderValue(value string) string {
+	if strings.ContainsFunc(value, func(character rune) bool { return character < ' ' && character != '\t' || character == 0x7f }) {
+		return mime.BEncoding.Encode("UTF-8", value)
+	}
+	return value
+}
+
+// isToken reports whether text may be part of a header name.
+func isToken(text string) bool {
+	return !strings.ContainsFunc(text, func(character rune) bool {
+		return character <= ' ' || character >= 0x7f || strings.ContainsRune(`"(),/:;<=>?@[\]{}`, character)
+	})
+}

@@ -1,0 +1,141 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"net/http"
+	"regexp"
+	"strings"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+)
+
+const (
+	regionHeader       = "X-Amz-Bucket-Region"
+	maxBucketsPerReply = 10_000
+)
+
+// nonHostNamePattern matches the native bucket names that S3 forbids, because they cannot begin a host name.
+var nonHostNamePattern = regexp.MustCompile(`^\d+\.\d+\.\d+\.\d+$|\.\.|\.-|-\.`)
+
+type listBucketsResult struct {
+	XMLName xml.Name `xml:"ListAllMyBucketsResult"`
+	namespace
+	Owner   *owner
+	Buckets struct {
+		Entries []bucketEntry `xml:"Bucket"`
+	}
+	ContinuationToken string    `xml:",omitempty"`
+	Prefix            exactText `xml:",omitempty"`
+}
+
+type bucketEntry struct {
+	Name         string
+	CreationDate string
+}
+
+// listBuckets returns the buckets on which the caller has a grant.
+func (c *call) listBuckets() error {
+	limit, err := parseCount("max-buckets", c.query.Get("max-buckets"), maxBucketsPerReply, maxBucketsPerReply)
+	if err != nil {
+		return err
+	}
+	buckets, err := c.Client.ListBuckets(c.ctx)
+	if err != nil {
+		return err
+	}
+	prefix := c.query.Get("prefix")
+	result := listBucketsResult{Owner: clusterOwner, Prefix: exactText(prefix)}
+	for _, bucket := range buckets {
+		if bucket.Name <= c.query.Get("continuation-token") || !strings.HasPrefix(bucket.Name, prefix) || c.authorizeAny(bucket.Name) != nil {
+			continue
+		}
+		if entries := result.Buckets.Entries; len(entries) == max(limit, 1) {
+			result.ContinuationToken = entries[len(entries)-1].Name
+			break
+		}
+		result.Buckets.Entries = append(result.Buckets.Entries, bucketEntry{bucket.Name, formatTimestamp(bucket.CreatedAt)})
+	}
+	return c.writeXML(result)
+}
+
+// createBucket succeeds for an existing bucket that the caller may write, because rclone creates before each upload.
+func (c *call) createBucket() error {
+	if err := c.checkBucketConfiguration(); err != nil {
+		return err
+	}
+	_, err := c.Client.GetBucket(c.ctx, c.bucket)
+	if errors.Is(err, client.ErrBucketNotFound) {
+		if err := c.authorize(clustermap.AllBuckets, clustermap.Write); err != nil {
+			return err
+		}
+		if nonHostNamePattern.MatchString(c.bucket) {
+			return apierror.InvalidBucketName.Errorf("the bucket name %q is an IP address, or has a dot next to a dot or a hyphen", c.bucket)
+		}
+		if err = c.Client.CreateBucket(c.ctx, c.bucket, client.BucketOptions{}); errors.Is(err, client.ErrBucketExists) {
+			// Either a concurrent call created it, or the name belongs to a deleted write-once bucket.
+			if _, getErr := c.Client.GetBucket(c.ctx, c.bucket); !errors.Is(getErr, client.ErrBucketNotFound) {
+				err = getErr
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	c.setHeader("Location", "/"+c.bucket)
+	c.writeHeader(http.StatusOK)
+	return nil
+}
+
+func (c *call) checkBucketConfiguration() error {
+	if c.request.ContentLength == 0 {
+		return nil
+	}
+	var configuration struct {
+		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
+		LocationConstraint string
+		Unsupported        []anyElement `xml:",any"`
+	}
+	if err := c.readXML(&configuration, maxSmallXMLBytes); err != nil {
+		return err
+	}
+	if len(configuration.Unsupported) > 0 {
+		return apierror.NotImplemented.Errorf("the element %.64q is not supported", configuration.Unsupported[0].XMLName.Local)
+	}
+	if region := cmp.Or(configuration.LocationConstraint, c.Region); region != c.Region {
+		return apierror.InvalidLocationConstraint.Errorf("LocationConstraint is %.64q, expected %q", region, c.Region)
+	}
+	return nil
+}
+
+func (c *call) deleteBucket() error {
+	if err := c.authorize(clustermap.AllBuckets, clustermap.Write); err != nil {
+		return err
+	}
+	if err := c.Client.DeleteBucket(c.ctx, c.bucket); err != nil {
+		return err
+	}
+	c.writeHeader(http.StatusNoContent)
+	return nil
+}
+
+// requireBucket checks that the bucket exists and that the caller has some grant on it.
+func (c *call) requireBucket() error {
+	if err := c.authorizeAny(c.bucket); err != nil {
+		return err
+	}
+	_, err := c.Client.GetBucket(c.ctx, c.bucket)
+	return err
+}
+
+func (c *call) headBucket() error {
+	if err := c.requireBucket(); err != nil {
+		return err
+	}
+	c.setHeader(regionHeader, c.Region)
+	c.writeHeader(http.StatusOK)
+	return nil
+}

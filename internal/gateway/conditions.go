@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+)
+
+// ifVersionHeader is a condition on the native version, which, unlike an ETag, never repeats.
+const ifVersionHeader = "X-Cpstore-If-Version"
+
+func quoteETag(etag string) string { return `"` + etag + `"` }
+
+// unquoteETag accepts a quoted or a bare ETag.
+func unquoteETag(etag string) string { return strings.Trim(etag, "\" \t") }
+
+// parseWriteCondition returns the condition that the commit must evaluate.
+func (c *call) parseWriteCondition() (client.Condition, error) {
+	var condition client.Condition
+	var err error
+	if values, isSet := c.request.Header["If-Match"]; isSet {
+		if condition.IfETag, condition.IfExists, err = parseWriteETag(values[0]); err != nil {
+			return condition, err
+		}
+	}
+	if values, isSet := c.request.Header["If-None-Match"]; isSet {
+		if condition.IfNotETag, condition.IfAbsent, err = parseWriteETag(values[0]); err != nil {
+			return condition, err
+		}
+	}
+	if values, isSet := c.request.Header[ifVersionHeader]; isSet {
+		if condition.IfVersion, err = strconv.ParseUint(values[0], 10, 64); err != nil || condition.IfVersion == 0 {
+			return condition, apierror.InvalidArgument.Errorf("x-cpstore-if-version is %.32q, expected a positive integer", values[0])
+		}
+	}
+	return condition, nil
+}
+
+// formatCondition is an input of write IDs and receipts, so its result must be the same in every release.
+func formatCondition(condition client.Condition) string {
+	return fmt.Sprintf("client.Condition{IfAbsent:%t, IfVersion:%#x, IfExists:%t, IfETag:%q, IfNotETag:%q}",
+		condition.IfAbsent, condition.IfVersion, condition.IfExists, condition.IfETag, condition.IfNotETag)
+}
+
+// parseWriteETag parses one ETag or "*".
+func parseWriteETag(text string) (etag string, isWildcard bool, err error) {
+	switch etag = unquoteETag(text); {
+	case etag == "*":
+		return "", true, nil
+	case etag == "":
+		return "", false, apierror.InvalidArgument.Errorf("the ETag of a write condition is empty")
+	case strings.ContainsAny(etag, `,"`):
+		return "", false, apierror.NotImplemented.Errorf("a write condition takes one strong ETag or *")
+	}
+	return etag, false, nil
+}
+
+// evaluateReadConditions applies the conditional headers whose names start with
+// prefix to an object, in the order of RFC 9110, section 13.2.2.
+func evaluateReadConditions(header http.Header, prefix string, info *client.ObjectInfo) (isModified bool, err error) {
+	modifiedAt := info.ModifiedAt.Truncate(time.Second)
+	if etags, isSet := header[prefix+"If-Match"]; isSet {
+		if !containsETag(etags[0], info.ETag) {
+			// s3fs recognizes a changed file by the word "pre-conditions".
+			return false, apierror.PreconditionFailed.Errorf("the object's ETag does not satisfy the pre-conditions in %sIf-Match", prefix)
+		}
+	} else if date, isSet := parseDate(header[prefix+"If-Unmodified-Since"]); isSet && modifiedAt.After(date) {
+		return false, apierror.PreconditionFailed.Errorf("the object was modified after %sIf-Unmodified-Since", prefix)
+	}
+	if etags, isSet := header[prefix+"If-None-Match"]; isSet {
+		return !containsETag(strings.ReplaceAll(etags[0], `W/"`, `"`), info.ETag), nil
+	}
+	date, isSet := parseDate(header[prefix+"If-Modified-Since"])
+	return !isSet || modifiedAt.After(date), nil
+}
+
+func containsETag(list, etag string) bool {
+	for element := range strings.SplitSeq(list, ",") {
+		if element = unquoteETag(element); element == etag || element == "*" {
+			return true
+		}
+	}
+	return false
+}
+
+// parseDate treats an invalid date as absent, as RFC 9110 requires.
+func parseDate(values []string) (date time.Time, isSet bool) {
+	if len(values) == 0 {
+		return date, false
+	}
+	date, err := http.ParseTime(values[0])
+	return date, err == nil
+}

@@ -1,0 +1,179 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"net/url"
+	"strings"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+)
+
+const copySourceHeader = "X-Amz-Copy-Source"
+
+var copyLimit = sizeLimit{maxCopyBytes, apierror.InvalidRequest}
+
+type copyResult struct {
+	XMLName xml.Name
+	namespace
+	ETag         string `xml:",omitempty"`
+	LastModified string
+	checksumElements
+}
+
+// parseCopySource returns the source's bucket and key, if the caller may read them.
+func (c *call) parseCopySource() (bucket, key string, err error) {
+	escapedPath, versionID, hasVersionID := strings.Cut(c.request.Header.Get(copySourceHeader), "?versionId=")
+	if hasVersionID {
+		if err := validateVersionID(versionID); err != nil {
+			return "", "", err
+		}
+	}
+	path, err := url.QueryUnescape(escapedPath) // s5cmd encodes a space as "+" here.
+	if bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/"); err != nil || key == "" {
+		return "", "", apierror.InvalidArgument.Errorf("x-amz-copy-source must be a URL-encoded BUCKET/KEY")
+	}
+	if err := validateResource(bucket, key); err != nil {
+		return "", "", err
+	}
+	return bucket, key, c.authorize(bucket, clustermap.Read)
+}
+
+// openCopySource opens the source's current version, if it satisfies the x-amz-copy-source-if-* headers.
+func (c *call) openCopySource(requested *client.Range) (*client.Reader, error) {
+	bucket, key, err := c.parseCopySource()
+	if err != nil {
+		return nil, err
+	}
+	ctx := c.newReadContext(c.selectCopyStep(requested))
+	reader, err := c.Client.Get(ctx, bucket, key, client.GetOptions{Range: requested})
+	if err != nil {
+		return nil, err
+	}
+	info := reader.Info()
+	isModified, err := evaluateReadConditions(c.request.Header, copySourceHeader+"-", &info)
+	if err == nil && !isModified {
+		err = apierror.PreconditionFailed.Errorf("the source does not satisfy x-amz-copy-source-if-none-match or -if-modified-since")
+	}
+	if err != nil {
+		return nil, errors.Join(err, reader.Close())
+	}
+	return reader, nil
+}
+
+func (c *call) copyObject() error {
+	options, err := c.parsePutOptions()
+	if err != nil {
+		return err
+	}
+	sourceBucket, sourceKey, err := c.parseCopySource()
+	if err != nil {
+		return err
+	}
+	write := repeatableWrite{
+		identity:      options.Identity,
+		condition:     options.Condition,
+		requestDigest: c.computeRequestDigest(formatCondition(options.Condition), sourceBucket, sourceKey),
+		// The ETag of a copy is an MD5, without the suffix of multipart and native objects.
+		isPossibleETag: func(etag string) bool { return !strings.Contains(etag, "-") },
+	}
+	info, err := c.storeCopy(options, write.requestDigest)
+	if err != nil {
+		info, err = c.findFirstResult(write, err)
+	}
+	if err != nil {
+		return err
+	}
+	result := copyResult{XMLName: xml.Name{Local: "CopyObjectResult"}, LastModified: formatModifiedTime(info.ModifiedAt),
+		checksumElements: newChecksumElements(info.SystemMetadata)}
+	if info.ETag != "" {
+		result.ETag = quoteETag(info.ETag)
+	}
+	c.setVersionHeaders(info.Version, info.WriteID)
+	return c.writeXML(result)
+}
+
+func (c *call) storeCopy(options client.PutOptions, requestDigest string) (client.ObjectInfo, error) {
+	replacesMetadata, metadataErr := c.parseDirective("X-Amz-Metadata-Directive")
+	replacesTags, tagsErr := c.parseDirective("X-Amz-Tagging-Directive")
+	declared, checksumErr := c.parseChecksum()
+	if err := cmp.Or(metadataErr, tagsErr, checksumErr); err != nil {
+		return client.ObjectInfo{}, err
+	}
+	reader, err := c.openCopySource(nil)
+	if err != nil {
+		return client.ObjectInfo{}, err
+	}
+	defer reader.Close()
+	source := reader.Info()
+	if source.Bucket == c.bucket && source.Key == c.key {
+		if !replacesMetadata && declared.algorithm == nil {
+			return client.ObjectInfo{}, apierror.InvalidRequest.Errorf("a copy of an object to itself must replace its metadata or its checksum")
+		}
+		// A change of metadata must not restore old content over a concurrent write.
+		options.IfVersion = cmp.Or(options.IfVersion, source.Version)
+	}
+	if !replacesMetadata {
+		options.UserMetadata, options.SystemMetadata = source.UserMetadata, map[string]string{}
+		for _, name := range representationHeaders {
+			if value, isSet := source.SystemMetadata[name]; isSet {
+				options.SystemMetadata[name] = value
+			}
+		}
+	}
+	if !replacesTags {
+		options.Tags = source.Tags
+	}
+	declared.algorithm = cmp.Or(declared.algorithm, findChecksum(source.SystemMetadata).algorithm)
+	body, err := c.newContent(reader, source.Size, copyLimit, declared)
+	if err != nil {
+		return client.ObjectInfo{}, err
+	}
+	defer body.close()
+	return c.storeObject(body, options, requestDigest)
+}
+
+func (c *call) parseDirective(headerName string) (isReplace bool, err error) {
+	directive := c.request.Header.Get(headerName)
+	if directive != "" && directive != "COPY" && directive != "REPLACE" {
+		return false, apierror.InvalidArgument.Errorf("%s is %.32q, expected COPY or REPLACE", strings.ToLower(headerName), directive)
+	}
+	return directive == "REPLACE", nil
+}
+
+func (c *call) copyPart() error {
+	var requested *client.Range
+	if values, isSet := c.request.Header["X-Amz-Copy-Source-Range"]; isSet {
+		if requested = parseRange(values[0]); requested == nil || requested.Length == 0 {
+			return apierror.InvalidArgument.Errorf("x-amz-copy-source-range is %.64q, expected bytes=FIRST-LAST", values[0])
+		}
+	}
+	partNumber, declared, err := c.preparePart()
+	if err != nil {
+		return err
+	}
+	reader, err := c.openCopySource(requested)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	_, length := reader.Range()
+	if requested != nil && length != requested.Length {
+		return apierror.InvalidRange.Errorf("x-amz-copy-source-range exceeds the source, which has %d bytes", reader.Info().Size)
+	}
+	body, err := c.newContent(reader, length, copyLimit, declared)
+	if err != nil {
+		return err
+	}
+	defer body.close()
+	source := encodePartSource(reader.Info(), requested != nil)
+	part, err := c.storePart(partNumber, body, map[string]string{partSourceKey: source})
+	if err != nil {
+		return err
+	}
+	return c.writeXML(copyResult{XMLName: xml.Name{Local: "CopyPartResult"}, ETag: quoteETag(part.ETag), LastModified: formatModifiedTime(part.ModifiedAt),
+		checksumElements: checksumElements{Checksum: findChecksum(part.SystemMetadata).toElement()}})
+}

@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"encoding/xml"
+	"errors"
+	"log/slog"
+	"net/http"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+)
+
+const requestIDHeader = "X-Amz-Request-Id"
+
+// clientErrorCodes maps the errors of package client. Every failure that a retry
+// may overcome is 503, which SDKs retry under the same invocation ID.
+var clientErrorCodes = []struct {
+	cause error
+	code  apierror.Code
+}{
+	{client.ErrOutcomeUnknown, apierror.ServiceUnavailable},
+	{client.ErrOverloaded, apierror.SlowDown},
+	{client.ErrUnavailable, apierror.ServiceUnavailable},
+	{client.ErrAttemptExpired, apierror.ServiceUnavailable},
+	{client.ErrReadLeaseExpired, apierror.ServiceUnavailable},
+	{client.ErrUnreadable, apierror.ServiceUnavailable},
+	{client.ErrClosed, apierror.ServiceUnavailable},
+	{client.ErrNotFound, apierror.NoSuchKey},
+	{client.ErrBucketNotFound, apierror.NoSuchBucket},
+	{client.ErrBucketExists, apierror.BucketAlreadyExists},
+	{client.ErrBucketNotEmpty, apierror.BucketNotEmpty},
+	{client.ErrPreconditionFailed, apierror.PreconditionFailed},
+	{client.ErrInvalidArgument, apierror.InvalidArgument},
+	{client.ErrInvalidRange, apierror.InvalidRange},
+	{client.ErrUploadNotFound, apierror.NoSuchUpload},
+	{client.ErrInvalidPart, apierror.InvalidPart},
+	{client.ErrSourceSize, apierror.IncompleteBody},
+	{client.ErrWriteIDConflict, apierror.IdempotencyParameterMismatch},
+	{client.ErrWriteAborted, apierror.InvalidRequest},
+	// An expired write ID may have committed, and a 4xx status would deny that.
+	{client.ErrWriteIDExpired, apierror.InternalError},
+}
+
+func convertError(err error) *apierror.Error {
+	if apiError, ok := errors.AsType[*apierror.Error](err); ok {
+		return apiError
+	}
+	for _, entry := range clientErrorCodes {
+		if errors.Is(err, entry.cause) {
+			return entry.code.Errorf("%v", err)
+		}
+	}
+	return apierror.InternalError.Errorf("%v", err)
+}
+
+type errorResponse struct {
+	XMLName   xml.Name `xml:"Error"`
+	Code      string
+	Message   string
+	Region    string `xml:",omitempty"`
+	RequestID string `xml:"RequestId"`
+}
+
+// reportError logs err and, unless the response has begun, sends it.
+func (c *call) reportError(err error) {
+	apiError := convertError(err)
+	c.logError(err, apiError)
+	if c.status != 0 {
+		return
+	}
+	header := c.response.Header()
+	for name := range header {
+		isRangeOfError := name == "Content-Range" && apiError.Code == apierror.InvalidRange
+		if name != requestIDHeader && name != "Connection" && !isRangeOfError {
+			delete(header, name)
+		}
+	}
+	if writeID := findWriteID(err); !writeID.IsZero() {
+		c.setHeader(writeIDHeader, writeID.String())
+	}
+	response := errorResponse{Code: apiError.Code.Name, Message: apiError.Message, RequestID: c.id}
+	if apiError.Code == apierror.AuthorizationHeaderMalformed {
+		// SDKs that signed for another region repeat the request for this one.
+		response.Region = c.Region
+		c.setHeader(regionHeader, c.Region)
+	}
+	_ = c.writeXMLStatus(apiError.Code.Status, response) // A failure means that the client has disconnected.
+}
+
+func (c *call) logError(err error, apiError *apierror.Error) {
+	level := slog.LevelDebug
+	// A warning for each SlowDown would add to the overload; the request metrics count them.
+	isExpected := apiError.Code == apierror.NotImplemented || apiError.Code == apierror.SlowDown
+	if apiError.Code.Status >= http.StatusInternalServerError && !isExpected && c.ctx.Err() == nil {
+		level = slog.LevelWarn
+	}
+	if !c.Logger.Enabled(c.ctx, level) {
+		return
+	}
+	// The query is never logged: in a presigned URL it is a credential.
+	attributes := []any{"operation", c.operation.name, "bucket", c.bucket, "key", c.key, "request_id", c.id, "code", apiError.Code.Name, "error", err}
+	if writeID := findWriteID(err); !writeID.IsZero() {
+		attributes = append(attributes, "write_id", writeID)
+	}
+	c.Logger.Log(c.ctx, level, "S3 request failed", attributes...)
+}
+
+func findWriteID(err error) client.WriteID {
+	if clientError, ok := errors.AsType[*client.Error](err); ok {
+		return clientError.WriteID
+	}
+	return client.WriteID{}
+}

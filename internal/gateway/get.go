@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+)
+
+// selection is the status of a read and the bytes that it returns.
+type selection struct {
+	status         int
+	offset, length int64
+}
+
+func (c *call) headObject() error {
+	options := client.StatOptions{IncludeParts: c.query.Has("partNumber")}
+	info, err := c.Client.StatWithOptions(c.newOpenContext(), c.bucket, c.key, options)
+	if err != nil {
+		return err
+	}
+	selected, err := c.prepareRead(&info, parseRange(c.request.Header.Get("Range")))
+	if err == nil {
+		c.writeHeader(selected.status)
+	}
+	return err
+}
+
+func (c *call) getObject() error {
+	requested := parseRange(c.request.Header.Get("Range"))
+	options := client.GetOptions{Range: requested, IncludeParts: c.query.Has("partNumber")}
+	ctx := c.newReadContext(c.selectGetStep(requested))
+	reader, err := c.Client.Get(ctx, c.bucket, c.key, options)
+	if errors.Is(err, client.ErrInvalidRange) {
+		// Conditions take precedence over the range, and they need the object's attributes.
+		options.Range = nil
+		reader, err = c.Client.Get(ctx, c.bucket, c.key, options)
+	}
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	info := reader.Info()
+	selected, err := c.prepareRead(&info, requested)
+	if err != nil {
+		return err
+	}
+	if selected.length == 0 {
+		c.writeHeader(selected.status)
+		return nil
+	}
+	if err := c.admitTransfer(selected.length); err != nil {
+		return err
+	}
+	if err := selectRange(reader, selected.offset, selected.length); err != nil {
+		return err
+	}
+	return c.sendBody(reader, selected)
+}
+
+// selectRange makes reader deliver a non-empty range of its version.
+func selectRange(reader *client.Reader, offset, length int64) error {
+	if currentOffset, currentLength := reader.Range(); currentOffset == offset && currentLength == length {
+		return nil
+	}
+	return reader.SetRange(client.Range{Offset: offset, Length: length})
+}
+
+// prepareRead evaluates a GET or a HEAD against one version, and sets the response's headers.
+func (c *call) prepareRead(info *client.ObjectInfo, requested *client.Range) (selection, error) {
+	isModified, err := evaluateReadConditions(c.request.Header, "", info)
+	if err != nil {
+		return selection{}, err
+	}
+	c.setHeader("ETag", encodeHeaderValue(quoteETag(info.ETag)))
+	c.setHeader("Last-Modified", info.ModifiedAt.UTC().Format(http.TimeFormat))
+	c.setVersionHeaders(info.Version, info.WriteID)
+	if !isModified {
+		return selection{status: http.StatusNotModified}, nil
+	}
+	// A date in If-Range never matches, since a key can change twice in one second.
+	if validators, isSet := c.request.Header["If-Range"]; isSet && unquoteETag(validators[0]) != info.ETag {
+		requested = nil
+	}
+
+	selected := selection{status: http.StatusOK, length: info.Size}
+	switch {
+	case c.query.Has("partNumber") && requested != nil:
+		return selection{}, apierror.InvalidRequest.Errorf("the request has both a Range header and a partNumber")
+	case c.query.Has("partNumber"):
+		if selected, err = c.selectPart(info); err != nil {
+			return selection{}, err
+		}
+	case requested != nil:
+		// No checksum is sent: SDKs would compare the whole object's with the range.
+		offset, length, isSatisfiable := resolveRange(requested, info.Size)
+		if !isSatisfiable {
+			c.setHeader("Content-Range", fmt.Sprintf("bytes */%d", info.Size))
+			return selection{}, apierror.InvalidRange.Errorf("the range is outside the object, which has %d bytes", info.Size)
+		}
+		selected = selection{http.StatusPartialContent, offset, length}
+	default:
+		c.addChecksumHeaders(info, info.SystemMetadata)
+	}
+	if selected.status == http.StatusPartialContent {
+		c.setHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, info.Size))
+	}
+	c.setHeader("Content-Length", strconv.FormatInt(selected.length, 10))
+	c.setHeader("Accept-Ranges", "bytes")
+	c.setAttributeHeaders(info)
+	return selected, nil
+}
+
+// selectPart locates the part that partNumber names. Parts count from 1 without
+// gaps, whatever their numbers were in the upload. Any other object is its own part 1.
+func (c *call) selectPart(info *client.ObjectInfo) (selection, error) {
+	partNumber, err := c.parsePartNumber()
+	if err != nil {
+		return selection{}, err
+	}
+	parts := info.Parts
+	if len(parts) == 0 {
+		parts = []client.PartInfo{{Size: info.Size, SystemMetadata: info.SystemMetadata}}
+	} else {
+		c.setHeader("X-Amz-Mp-Parts-Count", strconv.Itoa(len(parts)))
+	}
+	if partNumber > len(parts) {
+		return selection{}, apierror.InvalidPart.Errorf("partNumber is %d, but the object has %d parts", partNumber, len(parts))
+	}
+	selected := selection{status: http.StatusPartialContent, length: parts[partNumber-1].Size}
+	for _, part := range parts[:partNumber-1] {
+		selected.offset += part.Size
+	}
+	if selected.length == 0 {
+		selected.status = http.StatusOK // Content-Range cannot express an empty range.
+	}
+	c.addChecksumHeaders(info, parts[partNumber-1].SystemMetadata)
+	return selected, nil
+}
+
+// addChecksumHeaders sends the checksum in systemMetadata, which is the object's or a part's, if the client asked for it.
+func (c *call) addChecksumHeaders(info *client.ObjectInfo, systemMetadata map[string]string) {
+	if strings.EqualFold(c.request.Header.Get("X-Amz-Checksum-Mode"), "ENABLED") {
+		c.setChecksumHeaders(findChecksum(systemMetadata), getChecksumType(info.SystemMetadata))
+	}
+}

@@ -1,0 +1,241 @@
+// Package gateway is a stateless S3 front end on package client. docs/s3.md describes its behavior.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/base/connlimit"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+	"github.com/curlew-genomics/cpstore/internal/gateway/scheduler"
+	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
+)
+
+// DefaultRegion is the region that requests must be signed for when Options.Region is empty.
+const DefaultRegion = "us-east-1"
+
+// statusClientClosed keeps the requests that their clients gave up out of the count of server errors.
+const statusClientClosed = 499
+
+// Options configures a gateway. Client and Router are required.
+type Options struct {
+	// Client has the node credential, so the gateway enforces the callers' grants itself.
+	Client *client.Client
+	// Router supplies the access keys and their grants.
+	Router *routing.Router
+	Region string
+	// Domain enables virtual-host addressing: the host BUCKET.Domain selects BUCKET.
+	Domain    string
+	WallClock func() time.Time
+	// HasClusterTime, if set, returns false until WallClock has been compared with the cluster's time.
+	HasClusterTime func() bool
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
+}
+
+type gateway struct {
+	Options
+	verifier        *sigv4.Verifier
+	scheduler       *scheduler.Scheduler[flow]
+	contention      contentionDetector
+	requestBudget   budget
+	transferBudget  budget
+	xmlBudget       budget
+	pipelineSlots   chan struct{}
+	requestCount    *prometheus.CounterVec
+	requestDuration *prometheus.HistogramVec
+}
+
+// NewHandler returns the S3 API, to be served by NewServer. It must not be mounted
+// on an http.ServeMux, which would rewrite keys that contain "//" or "..".
+func NewHandler(options Options) http.Handler {
+	options.Region = cmp.Or(options.Region, DefaultRegion)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.WallClock == nil {
+		options.WallClock = time.Now
+	}
+	metrics := promauto.With(options.Registerer)
+	return &gateway{
+		Options:        options,
+		verifier:       sigv4.NewVerifier(options.Region),
+		scheduler:      scheduler.New[flow](scheduler.WaitForNetworkPoll),
+		requestBudget:  newBudget(maxActiveRequests, "requests in progress"),
+		transferBudget: newBudget(maxLargeTransfers, "large transfers"),
+		xmlBudget:      newBudget(xmlBudgetBytes, "bytes of large XML bodies"),
+		pipelineSlots:  make(chan struct{}, maxPipelinedUploads),
+		requestCount: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "cpstore_gateway_requests_total",
+			Help: "S3 requests by operation and HTTP status.",
+		}, []string{"operation", "status"}),
+		requestDuration: metrics.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "cpstore_gateway_request_duration_seconds",
+			Help:    "Duration of S3 requests, including the transfer of their bodies.",
+			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 18),
+		}, []string{"operation"}),
+	}
+}
+
+// call is the state of one request.
+type call struct {
+	*gateway
+	ctx      context.Context
+	request  *http.Request
+	response *timedResponse
+	id       string
+
+	bucket, key string
+	query       url.Values
+	operation   *operation
+
+	authorization *sigv4.Authorization
+	chunkSigner   sigv4.ChunkSigner
+
+	reservations []connlimit.Reservation[flow]
+	// hasBodyTimedOut tells a timeout from a disconnect: net/http cancels ctx after either.
+	hasBodyTimedOut bool
+	// status is 0 until the response header is written.
+	status int
+}
+
+func (g *gateway) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	startTime := time.Now()
+	c := &call{
+		gateway: g, ctx: request.Context(), request: request, operation: &unknownOperation,
+		response: &timedResponse{ResponseWriter: response, timeout: writeBlockTimeout},
+		id:       strconv.FormatUint(rand.Uint64()|1<<63, 16),
+	}
+	defer c.logPanic()
+	c.setHeader(requestIDHeader, c.id)
+	err := c.serve()
+	if c.hasBodyTimedOut {
+		c.reportError(errBodyTimeout)
+	} else if err != nil {
+		// After an error in mid-body the response is short, so the server closes the connection.
+		isInterrupted := c.status != 0
+		c.reportError(err)
+		if !isInterrupted && c.ctx.Err() != nil {
+			c.status = statusClientClosed
+		}
+	}
+	g.requestCount.WithLabelValues(c.operation.name, strconv.Itoa(c.status)).Inc()
+	g.requestDuration.WithLabelValues(c.operation.name).Observe(time.Since(startTime).Seconds())
+}
+
+// logPanic must be deferred. net/http would log a panic at the debug level, like a failed connection.
+func (c *call) logPanic() {
+	value := recover()
+	if value != nil {
+		c.Logger.Error("an S3 handler panicked", "value", value, "stack", string(debug.Stack()))
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// admitRequest authenticates the request. Until it succeeds, the request holds none of the gateway's shared limits.
+func (c *call) admitRequest() error {
+	rawQuery := c.request.URL.RawQuery
+	if strings.Count(rawQuery, "&") >= maxQueryParameters {
+		return apierror.InvalidURI.Errorf("the query string has more than %d parameters", maxQueryParameters)
+	}
+	if countHeaderLines(c.request.Header) > maxHeaderLines {
+		return apierror.InvalidRequest.Errorf("the request has more than %d header lines", maxHeaderLines)
+	}
+	var err error
+	c.query, err = url.ParseQuery(rawQuery)
+	if err != nil {
+		return apierror.InvalidURI.Errorf("the query string is malformed")
+	}
+	c.parseResource()
+	if err := c.authenticate(); err != nil {
+		return err
+	}
+	if !connlimit.Authenticate(c.ctx, c.authorization.AccessKey) {
+		return apierror.SlowDown.Errorf("the gateway has %d authenticated connections, which is its limit", maxConnections)
+	}
+	return nil
+}
+
+func countHeaderLines(header http.Header) (lineCount int) {
+	for _, values := range header {
+		lineCount += len(values)
+	}
+	return lineCount
+}
+
+func (c *call) serve() error {
+	if err := c.admitRequest(); err != nil {
+		c.prepareClose()
+		return err
+	}
+	c.ctx = admission.WithKeyID(c.ctx, c.authorization.AccessKey)
+	c.prepareTransfer()
+	mayIssueWrongIDs := c.mayIssueWrongIDs()
+	err := c.runOperation()
+	// These are the shard's final refusals of an ID that is too far ahead, and of an upload ID that is too old.
+	if mayIssueWrongIDs && (errors.Is(err, client.ErrInvalidArgument) || errors.Is(err, client.ErrUploadNotFound)) {
+		return c.newClockError()
+	}
+	return err
+}
+
+func (c *call) runOperation() error {
+	defer c.releaseBudgets()
+	if err := c.admitOperation(); err != nil {
+		return err
+	}
+	if err := c.selectOperation(); err != nil {
+		return err
+	}
+	if c.bucket != "" {
+		if err := validateResource(c.bucket, c.key); err != nil {
+			return err
+		}
+	} else if c.key != "" {
+		return apierror.InvalidBucketName.Errorf("the bucket name is empty")
+	}
+	if c.operation.permission != "" {
+		if err := c.authorize(c.bucket, c.operation.permission); err != nil {
+			return err
+		}
+	}
+	return c.operation.handle(c)
+}
+
+// parseResource sets bucket and key. The key is opaque: its path is never cleaned.
+func (c *call) parseResource() {
+	path := strings.TrimPrefix(c.request.URL.Path, "/")
+	if c.Domain != "" {
+		host := c.request.Host
+		if name, _, err := net.SplitHostPort(host); err == nil {
+			host = name
+		}
+		if bucket, isVirtualHost := strings.CutSuffix(strings.ToLower(host), "."+strings.ToLower(c.Domain)); isVirtualHost {
+			c.bucket, c.key = bucket, path
+			return
+		}
+	}
+	c.bucket, c.key, _ = strings.Cut(path, "/")
+}
+
+// setHeader keeps the spelling of name: htslib needs "ETag", and boto3 keeps the case of metadata names.
+func (c *call) setHeader(name, value string) { c.response.Header()[name] = []string{value} }
+
+func (c *call) writeHeader(status int) {
+	c.status = status
+	c.response.WriteHeader(status)
+}

@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+)
+
+// Extension headers.
+const (
+	writeIDHeader = "X-Cpstore-Write-Id"
+	versionHeader = "X-Cpstore-Version"
+)
+
+// parseIdentity returns what makes every retry of this call the same write, on any
+// gateway. It is zero if the request carries no such value. The store scopes it by bucket and key.
+func (c *call) parseIdentity() (client.Identity, error) {
+	if values, isSet := c.request.Header[writeIDHeader]; isSet {
+		writeID, err := client.ParseWriteID(values[0])
+		if err != nil {
+			return client.Identity{}, apierror.InvalidArgument.Errorf("x-cpstore-write-id is %.64q, expected a UUIDv7", values[0])
+		}
+		return client.Identity{WriteID: writeID}, nil
+	}
+	invocationID := c.request.Header.Get("Amz-Sdk-Invocation-Id")
+	if invocationID != "" && hasUniqueInvocationIDs(c.request.UserAgent()) {
+		return c.deriveIdentity(c.authorization.AccessKey, invocationID), nil
+	}
+	return client.Identity{}, nil
+}
+
+// deriveIdentity must give the same key in every release, since a retry may reach an upgraded gateway.
+func (c *call) deriveIdentity(elements ...string) client.Identity {
+	return client.Identity{IdempotencyKey: "s3\n" + c.operation.name + "\n" + strings.Join(elements, "\n"), IssuedAt: c.getIssueTime()}
+}
+
+// getIssueTime returns the signed date, unless that is ahead of the gateway's
+// clock or belongs to a presigned URL, which may be used days later.
+func (c *call) getIssueTime() time.Time {
+	now := c.WallClock()
+	if c.authorization.IsPresigned || c.authorization.SignedAt.After(now) {
+		return now
+	}
+	return c.authorization.SignedAt
+}
+
+// settleWrite resolves a write that failed with an unknown outcome and whose retry would be
+// a different write. A write with an identity stays unresolved: an abort would refuse its retries.
+// It returns the outcome if the write committed, and otherwise the error to report.
+func (c *call) settleWrite(key string, identity client.Identity, err error) (client.Outcome, error) {
+	if !errors.Is(err, client.ErrOutcomeUnknown) || identity != (client.Identity{}) {
+		return client.Outcome{}, err
+	}
+	outcome, resolveErr := c.Client.Resolve(c.ctx, c.bucket, key, findWriteID(err))
+	switch {
+	case resolveErr != nil:
+		return outcome, err
+	case outcome.Kind == client.OutcomeCommitted:
+		return outcome, nil
+	}
+	cause := client.ErrUnavailable
+	if outcome.Kind == client.OutcomePreconditionFailed {
+		cause = client.ErrPreconditionFailed
+	}
+	return outcome, c.newOutcomeError(key, outcome, cause)
+}
+
+// newOutcomeError reports a write whose recorded outcome is not a commit.
+func (c *call) newOutcomeError(key string, outcome client.Outcome, cause error) error {
+	return &client.Error{
+		Operation: "commit", Bucket: c.bucket, Key: key,
+		WriteID: outcome.WriteID, CurrentVersion: outcome.PreviousVersion, Err: cause,
+	}
+}
+
+// convertAbsentKey turns a put's failed If-Match on an absent key into NoSuchKey, as in Amazon S3.
+func convertAbsentKey(err error, condition client.Condition) error {
+	clientError, ok := errors.AsType[*client.Error](err)
+	if ok && errors.Is(err, client.ErrPreconditionFailed) && clientError.CurrentVersion == 0 && (condition.IfExists || condition.IfETag != "") {
+		return apierror.NoSuchKey.Errorf("If-Match was given, but the key does not exist")
+	}
+	return err
+}
+
+func (c *call) setVersionHeaders(version uint64, writeID client.WriteID) {
+	c.setHeader(versionHeader, strconv.FormatUint(version, 10))
+	c.setHeader(writeIDHeader, writeID.String())
+}

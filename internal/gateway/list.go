@@ -1,0 +1,180 @@
+package gateway
+
+import (
+	"encoding/base64"
+	"encoding/xml"
+	"strconv"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
+)
+
+// parseCount parses a non-negative parameter and clamps it to maximum.
+func parseCount(name, text string, defaultCount, maximum int) (int, error) {
+	if text == "" {
+		return defaultCount, nil
+	}
+	count, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return 0, apierror.InvalidArgument.Errorf("%s is %.32q, expected a non-negative integer", name, text)
+	}
+	return int(min(count, uint64(maximum))), nil
+}
+
+// keyEncoding is the request's encoding-type: "url" or empty.
+type keyEncoding string
+
+func (c *call) parseKeyEncoding() (keyEncoding, error) {
+	encoding := c.query.Get("encoding-type")
+	if encoding != "" && encoding != "url" {
+		return "", apierror.InvalidArgument.Errorf("encoding-type is %.32q, expected url", encoding)
+	}
+	return keyEncoding(encoding), nil
+}
+
+func (e keyEncoding) encode(key string) exactText {
+	if e != "" {
+		key = sigv4.EscapePath(key)
+	}
+	return exactText(key)
+}
+
+// listing holds the elements that the three object listings share.
+type listing struct {
+	namespace
+	Name           string
+	Prefix         exactText
+	Delimiter      exactText `xml:",omitempty"`
+	MaxKeys        int
+	EncodingType   keyEncoding `xml:",omitempty"`
+	IsTruncated    bool
+	CommonPrefixes []commonPrefix
+
+	objects []objectEntry
+	// nextKey is the page's last key or common prefix if IsTruncated, and otherwise empty.
+	nextKey string
+}
+
+type commonPrefix struct{ Prefix exactText }
+
+type objectEntry struct {
+	Key          exactText
+	VersionID    string `xml:"VersionId,omitempty"`
+	IsLatest     bool   `xml:",omitempty"`
+	LastModified string
+	ETag         string
+	Size         int64
+	StorageClass string
+	Owner        *owner
+}
+
+// listPage returns the page after startAfter. objectOwner may be nil.
+func (c *call) listPage(startAfter string, objectOwner *owner) (listing, error) {
+	encoding, err := c.parseKeyEncoding()
+	if err != nil {
+		return listing{}, err
+	}
+	limit, err := parseCount("max-keys", c.query.Get("max-keys"), client.MaxPageSize, client.MaxPageSize)
+	if err != nil {
+		return listing{}, err
+	}
+	options := client.ListOptions{Prefix: c.query.Get("prefix"), Delimiter: c.query.Get("delimiter"), StartAfter: startAfter, Limit: limit}
+	result := listing{Name: c.bucket, Prefix: encoding.encode(options.Prefix), Delimiter: encoding.encode(options.Delimiter), MaxKeys: limit, EncodingType: encoding}
+	if limit == 0 {
+		return result, c.requireBucket()
+	}
+	page, err := c.Client.ListPage(c.newOpenContext(), c.bucket, options)
+	if err != nil {
+		return listing{}, err
+	}
+	for _, entry := range page.Entries {
+		if entry.IsPrefix {
+			result.CommonPrefixes = append(result.CommonPrefixes, commonPrefix{encoding.encode(entry.Key)})
+		} else {
+			result.objects = append(result.objects, objectEntry{Key: encoding.encode(entry.Key), LastModified: formatModifiedTime(entry.ModifiedAt),
+				ETag: quoteETag(entry.ETag), Size: entry.Size, StorageClass: storageClass, Owner: objectOwner})
+		}
+		if result.IsTruncated = page.IsTruncated; page.IsTruncated {
+			result.nextKey = entry.Key
+		}
+	}
+	return result, nil
+}
+
+func (c *call) listObjects() error {
+	marker := c.query.Get("marker")
+	page, err := c.listPage(marker, clusterOwner)
+	if err != nil {
+		return err
+	}
+	return c.writeXML(struct {
+		XMLName xml.Name `xml:"ListBucketResult"`
+		listing
+		Marker     exactText
+		NextMarker exactText `xml:",omitempty"`
+		Contents   []objectEntry
+	}{listing: page, Marker: page.EncodingType.encode(marker), NextMarker: page.EncodingType.encode(page.nextKey), Contents: page.objects})
+}
+
+func (c *call) listObjectsV2() error {
+	if listType := c.query.Get("list-type"); listType != "2" {
+		return apierror.InvalidArgument.Errorf("list-type is %.32q, expected 2", listType)
+	}
+	startAfter, tokens := c.query.Get("start-after"), c.query["continuation-token"]
+	if len(tokens) > 0 && tokens[0] != "" {
+		key, err := base64.RawURLEncoding.DecodeString(tokens[0])
+		if err != nil {
+			return apierror.InvalidArgument.Errorf("continuation-token is not from a previous listing")
+		}
+		startAfter = string(key)
+	}
+	var objectOwner *owner
+	if c.query.Get("fetch-owner") == "true" {
+		objectOwner = clusterOwner
+	}
+	page, err := c.listPage(startAfter, objectOwner)
+	if err != nil {
+		return err
+	}
+	return c.writeXML(struct {
+		XMLName xml.Name `xml:"ListBucketResult"`
+		listing
+		KeyCount              int
+		StartAfter            exactText `xml:",omitempty"`
+		ContinuationToken     []string
+		NextContinuationToken string `xml:",omitempty"`
+		Contents              []objectEntry
+	}{
+		listing: page, KeyCount: len(page.objects) + len(page.CommonPrefixes), StartAfter: page.EncodingType.encode(c.query.Get("start-after")),
+		ContinuationToken: tokens, NextContinuationToken: base64.RawURLEncoding.EncodeToString([]byte(page.nextKey)), Contents: page.objects,
+	})
+}
+
+// listObjectVersions lists each current object as its key's only version.
+func (c *call) listObjectVersions() error {
+	marker := c.query.Get("key-marker")
+	page, err := c.listPage(marker, clusterOwner)
+	if err != nil {
+		return err
+	}
+	for index := range page.objects {
+		page.objects[index].VersionID, page.objects[index].IsLatest = nullVersionID, true
+	}
+	nextVersionID := ""
+	if page.IsTruncated {
+		nextVersionID = nullVersionID
+	}
+	return c.writeXML(struct {
+		XMLName xml.Name `xml:"ListVersionsResult"`
+		listing
+		KeyMarker           exactText
+		VersionIDMarker     string        `xml:"VersionIdMarker"`
+		NextKeyMarker       exactText     `xml:",omitempty"`
+		NextVersionIDMarker string        `xml:"NextVersionIdMarker,omitempty"`
+		Versions            []objectEntry `xml:"Version"`
+	}{
+		listing: page, KeyMarker: page.EncodingType.encode(marker), VersionIDMarker: c.query.Get("version-id-marker"),
+		NextKeyMarker: page.EncodingType.encode(page.nextKey), NextVersionIDMarker: nextVersionID, Versions: page.objects,
+	})
+}

@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/xml"
+	"maps"
+	"net/http"
+	"strconv"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+	"github.com/curlew-genomics/cpstore/internal/gateway/digest"
+)
+
+func (c *call) getUploadID() string { return c.query.Get("uploadId") }
+
+func (c *call) createUpload() error {
+	attributes, err := c.parseAttributes()
+	if err != nil {
+		return err
+	}
+	declared, err := c.parseChecksum()
+	if err != nil {
+		return err
+	}
+	checksumType, err := selectChecksumType(declared, c.request.Header.Get("X-Amz-Checksum-Type"))
+	if err != nil {
+		return err
+	}
+	if declared.algorithm != nil {
+		attributes.SystemMetadata[checksumAlgorithmKey], attributes.SystemMetadata[checksumTypeKey] = declared.algorithm.Name, checksumType
+		c.setHeader(checksumAlgorithmKey, declared.algorithm.Name)
+		c.setHeader(checksumTypeKey, checksumType)
+	}
+	upload, err := c.Client.CreateUpload(c.ctx, c.bucket, c.key, attributes)
+	if err != nil {
+		return err
+	}
+	return c.writeXML(struct {
+		XMLName xml.Name `xml:"InitiateMultipartUploadResult"`
+		namespace
+		Bucket   string
+		Key      exactText
+		UploadID string `xml:"UploadId"`
+	}{Bucket: c.bucket, Key: exactText(c.key), UploadID: upload.UploadID})
+}
+
+// selectChecksumType returns how the parts' checksums will be combined. requestedType may be empty.
+func selectChecksumType(declared checksum, requestedType string) (string, error) {
+	switch algorithm := declared.algorithm; {
+	case declared.value != "":
+		return "", apierror.InvalidRequest.Errorf("the object's checksum belongs in CompleteMultipartUpload")
+	case algorithm == nil && requestedType == "":
+		return "", nil
+	case algorithm == nil:
+		return "", apierror.InvalidRequest.Errorf("x-amz-checksum-type needs x-amz-checksum-algorithm")
+	case algorithm == digest.CRC64NVME && requestedType == "", algorithm.IsCRC() && requestedType == fullObjectType:
+		return fullObjectType, nil
+	case algorithm != digest.CRC64NVME && (requestedType == "" || requestedType == compositeType):
+		return compositeType, nil
+	}
+	return "", apierror.InvalidRequest.Errorf("x-amz-checksum-type %.32q cannot be used with %s", requestedType, declared.algorithm.Name)
+}
+
+func (c *call) parsePartNumber() (int, error) {
+	text := c.query.Get("partNumber")
+	partNumber, err := strconv.Atoi(text)
+	if err != nil || partNumber < 1 || partNumber > client.MaxPartCount {
+		return 0, apierror.InvalidArgument.Errorf("partNumber is %.32q, expected 1 to %d", text, client.MaxPartCount)
+	}
+	return partNumber, nil
+}
+
+// preparePart returns the part's number and checksum. If the upload has an algorithm, every part uses it.
+func (c *call) preparePart() (int, checksum, error) {
+	partNumber, numberErr := c.parsePartNumber()
+	declared, checksumErr := c.parseChecksum()
+	if err := cmp.Or(numberErr, checksumErr); err != nil {
+		return 0, declared, err
+	}
+	upload, err := c.Client.GetUpload(c.ctx, c.bucket, c.key, c.getUploadID())
+	if err != nil {
+		return 0, declared, err
+	}
+	if algorithm := digest.FindAlgorithm(upload.SystemMetadata[checksumAlgorithmKey]); algorithm != nil {
+		if declared.algorithm != nil && declared.algorithm != algorithm {
+			return 0, declared, apierror.InvalidRequest.Errorf("the part's checksum algorithm is %s, but the upload's is %s", declared.algorithm.Name, algorithm.Name)
+		}
+		declared.algorithm = algorithm
+	}
+	return partNumber, declared, nil
+}
+
+func (c *call) uploadPart() error {
+	if err := c.requireBodyFraming(); err != nil {
+		return err
+	}
+	partNumber, declared, err := c.preparePart()
+	if err != nil {
+		return err
+	}
+	body, err := c.openBody(declared, sizeLimit{maxPartBytes, apierror.EntityTooLarge})
+	if err != nil {
+		return err
+	}
+	defer body.close()
+	part, err := c.storePart(partNumber, body, map[string]string{})
+	if err != nil {
+		return err
+	}
+	c.setHeader("ETag", quoteETag(part.ETag))
+	c.setChecksumHeaders(findChecksum(part.SystemMetadata), "")
+	c.writeHeader(http.StatusOK)
+	return nil
+}
+
+// storePart stages body, verifies it, and only then makes it the upload's part.
+// It adds the part's checksum to systemMetadata.
+func (c *call) storePart(partNumber int, body *content, systemMetadata map[string]string) (client.PartInfo, error) {
+	staged, err := c.Client.StagePart(c.ctx, c.bucket, c.key, c.getUploadID(), partNumber, body, client.PartOptions{Size: body.getStageSize()})
+	if err != nil {
+		return client.PartInfo{}, err
+	}
+	verified, err := body.verify()
+	if err != nil {
+		return client.PartInfo{}, err
+	}
+	maps.Copy(systemMetadata, verified.SystemMetadata)
+	return staged.Finish(c.ctx, client.CommitOptions{ETag: verified.ETag, SystemMetadata: systemMetadata})
+}
+
+func (c *call) abortUpload() error {
+	if err := c.Client.AbortUpload(c.ctx, c.bucket, c.key, c.getUploadID()); err != nil {
+		return err
+	}
+	c.writeHeader(http.StatusNoContent)
+	return nil
+}

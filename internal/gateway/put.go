@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"net/http"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+)
+
+func (c *call) putObject() error {
+	options, err := c.parsePutOptions()
+	if err != nil {
+		return err
+	}
+	declared, err := c.parseChecksum()
+	if err != nil {
+		return err
+	}
+	if err := c.requireBodyFraming(); err != nil {
+		return err
+	}
+	body, err := c.openBody(declared, sizeLimit{client.MaxObjectBytes, apierror.EntityTooLarge})
+	if err != nil {
+		return err
+	}
+	defer body.close()
+	var requestDigest string
+	if !options.WriteID.IsZero() {
+		// The receipt keeps a copy or a completion that reuses this write ID from passing for a retry.
+		requestDigest = c.computeRequestDigest()
+	}
+	info, err := c.storeObject(body, options, requestDigest)
+	if err != nil {
+		return err
+	}
+	c.setHeader("ETag", quoteETag(info.ETag))
+	c.setChecksumHeaders(findChecksum(info.SystemMetadata), fullObjectType)
+	c.setVersionHeaders(info.Version, info.WriteID)
+	c.writeHeader(http.StatusOK)
+	return nil
+}
+
+func (c *call) parsePutOptions() (options client.PutOptions, err error) {
+	if options.Identity, err = c.parseIdentity(); err != nil {
+		return options, err
+	}
+	if options.Condition, err = c.parseWriteCondition(); err != nil {
+		return options, err
+	}
+	attributes, err := c.parseAttributes()
+	options.UserMetadata, options.SystemMetadata, options.Tags = attributes.UserMetadata, attributes.SystemMetadata, attributes.Tags
+	return options, err
+}
+
+// storeObject stages body, verifies it, and only then commits it, with a receipt unless requestDigest is empty.
+func (c *call) storeObject(body *content, options client.PutOptions, requestDigest string) (client.ObjectInfo, error) {
+	options.Size = body.getStageSize()
+	staged, err := c.Client.Stage(c.ctx, c.bucket, c.key, body, options)
+	if err != nil {
+		return client.ObjectInfo{}, convertAbsentKey(err, options.Condition)
+	}
+	verified, err := body.verify()
+	if err != nil {
+		return client.ObjectInfo{}, err
+	}
+	verified.Receipt = encodeReceipt(requestDigest, verified.ETag, verified.SystemMetadata)
+	info, err := staged.Commit(c.newCommitContext(), verified)
+	if err == nil {
+		return info, nil
+	}
+	outcome, err := c.settleWrite(c.key, options.Identity, err)
+	return newCommittedInfo(outcome, verified.ETag, verified.SystemMetadata), convertAbsentKey(err, options.Condition)
+}

@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"context"
+	"net"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// This file maps S3 requests to the readers and steps of package readsession. docs/s3.md states the rule.
+
+// newReadContext returns the context for a lookup or a listing with the given step.
+func (c *call) newReadContext(step protocol.ReadStep) context.Context {
+	readerID := c.computeReaderID(identifyTool(c.request.UserAgent()).name)
+	return readsession.WithAccess(c.ctx, readsession.Access{ReaderID: readerID, Step: step})
+}
+
+// newOpenContext returns the context for a request that shows the client the current version's attributes.
+func (c *call) newOpenContext() context.Context {
+	return c.newReadContext(protocol.ReadStep_READ_STEP_OPEN)
+}
+
+// newCommitContext lets a program read ranges of what it has written. It omits the tool's name: a tool opens
+// each key before it reads, and its upload must not reopen the key for a download in another process.
+func (c *call) newCommitContext() context.Context {
+	return readsession.WithAccess(c.ctx, readsession.Access{ReaderID: c.computeReaderID("")})
+}
+
+// computeReaderID must give the same nonzero result on every gateway. Of the User-Agent it takes
+// only two products, since SDKs vary others between the requests of one download.
+func (c *call) computeReaderID(toolName string) uint64 {
+	product, _, _ := strings.Cut(c.request.UserAgent(), " ")
+	// The AWS SDKs send the value of AWS_EXECUTION_ENV, with which the jobs on one host can name themselves.
+	job := findProduct(c.request.UserAgent(), "exec-env/")
+	var readerID uint64
+	for _, field := range [...]string{c.authorization.AccessKey, c.getClientHost(), product, job, toolName} {
+		readerID = xxh3.HashStringSeed(field, readerID)
+	}
+	return readerID | 1
+}
+
+// getClientHost accepts X-Forwarded-For from any peer: a false value affects only readers with the same access key.
+func (c *call) getClientHost() string {
+	address, _, _ := strings.Cut(c.request.Header.Get("X-Forwarded-For"), ",")
+	if address == "" {
+		address = c.request.RemoteAddr
+	}
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return address
+	}
+	return host
+}
+
+// selectGetStep classifies a GetObject request. requested may be nil.
+func (c *call) selectGetStep(requested *client.Range) protocol.ReadStep {
+	partNumber := c.query.Get("partNumber")
+	if requested == nil && partNumber == "" {
+		return protocol.ReadStep_READ_STEP_OPEN
+	}
+	if c.hasETagCondition("If-Match") || (requested != nil && c.hasETagCondition("If-Range")) {
+		return protocol.ReadStep_READ_STEP_NONE
+	}
+	if step := identifyTool(c.request.UserAgent()).rangeStep; step != protocol.ReadStep_READ_STEP_NONE {
+		return step
+	}
+	// A client that does not know the size starts at offset 0 or with a suffix, whose Offset is 0 too.
+	if partNumber == "1" || (requested != nil && requested.Offset == 0) {
+		return protocol.ReadStep_READ_STEP_OPEN
+	}
+	return protocol.ReadStep_READ_STEP_CONTINUE
+}
+
+// selectCopyStep classifies the read of a copy's source. A range never opens the source: the client has
+// planned its parts from a size that it learned before, so it would truncate a longer version.
+func (c *call) selectCopyStep(requested *client.Range) protocol.ReadStep {
+	if requested == nil || c.hasETagCondition(copySourceHeader+"-If-Match") {
+		return protocol.ReadStep_READ_STEP_NONE
+	}
+	return protocol.ReadStep_READ_STEP_CONTINUE
+}
+
+// hasETagCondition reports whether the client guards against an overwrite itself.
+func (c *call) hasETagCondition(headerName string) bool {
+	etags := c.request.Header.Get(headerName)
+	return etags != "" && !containsETag(etags, "*")
+}

@@ -1,0 +1,119 @@
+package gateway
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+)
+
+const receiptFormatVersion = 1
+
+// receipt is stored with the outcome of a write. The shard recognizes a retry by its content, but the
+// content of a copy or a completion comes from stored inputs, which may change between two tries.
+// The receipt identifies the request instead, and holds the response fields that the outcome lacks.
+type receipt struct {
+	FormatVersion int               `json:"version"`
+	RequestDigest string            `json:"request"`
+	ETag          string            `json:"etag"`
+	Checksum      map[string]string `json:"checksum,omitempty"`
+}
+
+// encodeReceipt returns "" if requestDigest is empty.
+func encodeReceipt(requestDigest, etag string, systemMetadata map[string]string) string {
+	if requestDigest == "" {
+		return ""
+	}
+	checksumMetadata := findChecksum(systemMetadata).toMetadata()
+	if checksumMetadata != nil {
+		checksumMetadata[checksumTypeKey] = getChecksumType(systemMetadata)
+	}
+	// Encoding cannot fail for these field types.
+	encoded, _ := json.Marshal(receipt{receiptFormatVersion, requestDigest, etag, checksumMetadata})
+	return string(encoded)
+}
+
+// computeRequestDigest digests the operation's name and the parameters that every retry repeats.
+func (c *call) computeRequestDigest(parameters ...string) string {
+	digest := sha256.Sum256([]byte(c.operation.name + "\n" + strings.Join(parameters, "\n")))
+	return fmt.Sprintf("%.16x", digest)
+}
+
+// repeatableWrite is a copy or a completion.
+type repeatableWrite struct {
+	identity      client.Identity
+	condition     client.Condition
+	requestDigest string
+	// isPossibleETag reports whether the request can produce an object with the given ETag.
+	isPossibleETag func(string) bool
+}
+
+// findFirstResult is called when a try of write has failed with tryErr. It returns the result of an earlier
+// try, or tryErr if there was none. Of the object's attributes, only the ETag and the checksum are set.
+func (c *call) findFirstResult(write repeatableWrite, tryErr error) (client.ObjectInfo, error) {
+	code := convertError(tryErr).Code
+	// The client retries after ServiceUnavailable, and a revoked key may read nothing.
+	if write.identity == (client.Identity{}) || code == apierror.ServiceUnavailable || c.checkRevocation() != nil {
+		return client.ObjectInfo{}, tryErr
+	}
+	outcome, err := c.Client.GetOutcome(c.ctx, c.bucket, c.key, write.identity)
+	if err != nil {
+		return client.ObjectInfo{}, err
+	}
+	var recorded receipt
+	if outcome.Receipt != "" {
+		err := json.Unmarshal([]byte(outcome.Receipt), &recorded)
+		if err != nil || recorded.FormatVersion != receiptFormatVersion {
+			return client.ObjectInfo{}, fmt.Errorf("the receipt of write ID %s is not in format version %d",
+				outcome.WriteID, receiptFormatVersion)
+		}
+		if recorded.RequestDigest != write.requestDigest {
+			return client.ObjectInfo{}, tryErr
+		}
+	}
+	switch {
+	case outcome.Kind == client.OutcomePreconditionFailed:
+		err := c.newOutcomeError(c.key, outcome, client.ErrPreconditionFailed)
+		return client.ObjectInfo{}, convertAbsentKey(err, write.condition)
+	case outcome.Kind != client.OutcomeCommitted:
+		return client.ObjectInfo{}, tryErr
+	case outcome.Receipt == "":
+		return c.findResultWithoutReceipt(write, outcome, tryErr)
+	}
+	return newCommittedInfo(outcome, recorded.ETag, recorded.Checksum), nil
+}
+
+// findResultWithoutReceipt handles a commit from before the upgrade to v0.2.0,
+// and a write ID that the caller has used for a delete or a native put.
+func (c *call) findResultWithoutReceipt(
+	write repeatableWrite, outcome client.Outcome, tryErr error,
+) (client.ObjectInfo, error) {
+	current, err := c.Client.Stat(c.ctx, c.bucket, c.key)
+	switch {
+	case err != nil && !errors.Is(err, client.ErrNotFound):
+		return client.ObjectInfo{}, err
+	case current.Version == outcome.Version && write.isPossibleETag(current.ETag):
+		return current, nil
+	case current.Version == outcome.Version:
+		return client.ObjectInfo{}, tryErr
+	case write.identity.IdempotencyKey != "":
+		// A derived write ID belongs to one request.
+		return newCommittedInfo(outcome, "", nil), nil
+	}
+	return client.ObjectInfo{}, fmt.Errorf("write ID %s committed version %d, possibly for another request",
+		outcome.WriteID, outcome.Version)
+}
+
+func newCommittedInfo(outcome client.Outcome, etag string, systemMetadata map[string]string) client.ObjectInfo {
+	return client.ObjectInfo{
+		Version:        outcome.Version,
+		WriteID:        outcome.WriteID,
+		ModifiedAt:     outcome.ModifiedAt,
+		ETag:           etag,
+		SystemMetadata: systemMetadata,
+	}
+}

@@ -1,0 +1,107 @@
+package gateway
+
+import (
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+	"github.com/curlew-genomics/cpstore/internal/gateway/chunked"
+	"github.com/curlew-genomics/cpstore/internal/gateway/digest"
+	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
+)
+
+// openBody returns the decoded request body, in any of the five payload modes. The caller must call close.
+func (c *call) openBody(declared checksum, limit sizeLimit) (*content, error) {
+	header, mode := c.request.Header, c.authorization.PayloadHash
+	trailerName := strings.ToLower(header.Get("X-Amz-Trailer"))
+	if hasTrailer := mode == sigv4.StreamingSignedTrailer || mode == sigv4.StreamingUnsignedTrailer; trailerName != "" && !hasTrailer {
+		return nil, apierror.InvalidRequest.Errorf("x-amz-trailer needs a value of x-amz-content-sha256 that ends in -TRAILER")
+	}
+	if trailerName != "" && (declared.algorithm == nil || declared.algorithm.Header != trailerName) {
+		return nil, apierror.NotImplemented.Errorf("the trailer %.64q is not supported by %s", trailerName, c.operation.name)
+	}
+
+	var source io.Reader = &timedBody{call: c}
+	var decoder *chunked.Reader
+	var declaredSHA256 []byte
+	switch mode {
+	case sigv4.UnsignedPayload:
+	case sigv4.StreamingSigned, sigv4.StreamingSignedTrailer:
+		decoder = chunked.NewReader(source, &c.chunkSigner, trailerName)
+	case sigv4.StreamingUnsignedTrailer:
+		decoder = chunked.NewReader(source, nil, trailerName)
+	default:
+		var err error
+		if declaredSHA256, err = hex.DecodeString(mode); err != nil || len(declaredSHA256) != sha256.Size {
+			return nil, apierror.InvalidArgument.Errorf("x-amz-content-sha256 is %.80q, expected a SHA-256 digest or a supported payload mode", mode)
+		}
+	}
+	if decoder != nil {
+		source = decoder
+	}
+	size, err := c.parseBodySize(decoder != nil)
+	if err != nil {
+		return nil, err
+	}
+	declaredMD5, err := parseContentMD5(header)
+	if err != nil {
+		return nil, err
+	}
+
+	body, err := c.newContent(source, size, limit, declared)
+	if err != nil {
+		return nil, err
+	}
+	body.declaredMD5, body.declaredSHA256 = declaredMD5, declaredSHA256
+	if trailerName != "" {
+		body.trailer = decoder
+	}
+	if declared.algorithm == digest.SHA256 {
+		body.sha256Hash = body.checksumHash
+	} else if declaredSHA256 != nil {
+		body.sha256Hash = body.pipeline.Add(sha256.New())
+	}
+	return body, nil
+}
+
+// parseBodySize returns the declared size of the decoded body, or unknownSize.
+func (c *call) parseBodySize(isChunked bool) (int64, error) {
+	if text := c.request.Header.Get("X-Amz-Decoded-Content-Length"); text != "" {
+		size, err := strconv.ParseUint(text, 10, 63)
+		if err != nil {
+			return 0, apierror.InvalidArgument.Errorf("x-amz-decoded-content-length is %.32q, expected a number of bytes", text)
+		}
+		return int64(size), nil
+	}
+	if isChunked {
+		return unknownSize, nil
+	}
+	return c.request.ContentLength, nil
+}
+
+// requireBodyFraming refuses a request that declares no body. net/http would
+// treat it as empty, whatever bytes follow the header.
+func (c *call) requireBodyFraming() error {
+	if c.request.ContentLength == 0 && c.request.Header.Get("Content-Length") == "" {
+		return apierror.MissingContentLength.Errorf("the request needs Content-Length or Transfer-Encoding: chunked")
+	}
+	return nil
+}
+
+func parseContentMD5(header http.Header) ([]byte, error) {
+	values := header["Content-Md5"]
+	if len(values) == 0 {
+		return nil, nil
+	}
+	sum, err := base64.StdEncoding.DecodeString(values[0])
+	if err != nil || len(sum) != md5.Size || len(values) > 1 {
+		return nil, apierror.InvalidDigest.Errorf("Content-MD5 must be the base64 encoding of %d bytes", md5.Size)
+	}
+	return sum, nil
+}

@@ -1,0 +1,136 @@
+package sigv4
+
+import (
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+)
+
+// Authorization is a request's claim of identity. Nothing in it is trusted until Verifier.Verify succeeds.
+type Authorization struct {
+	AccessKey string
+	SignedAt  time.Time
+	// PayloadHash is the signed value of X-Amz-Content-Sha256.
+	PayloadHash string
+	IsPresigned bool
+
+	scope          string
+	timestamp      string
+	signedHeaders  string
+	signature      string
+	expiresSeconds int64
+}
+
+// maxSignedHeaders bounds the work that an unauthenticated request can cause.
+const maxSignedHeaders = 256
+
+// Parse extracts the signature from a request's Authorization header or from its parsed query.
+func Parse(request *http.Request, query url.Values) (*Authorization, error) {
+	header := request.Header.Get("Authorization")
+	switch {
+	case header != "" && query.Has(signatureQuery):
+		return nil, apierror.InvalidArgument.Errorf("the request has both an Authorization header and an X-Amz-Signature parameter")
+	case strings.HasPrefix(header, "AWS ") || query.Has("AWSAccessKeyId"):
+		return nil, apierror.InvalidRequest.Errorf(`Signature Version 2 is not supported; use %s (in boto3: Config(signature_version="s3v4"))`, algorithm)
+	case header != "":
+		return parseHeader(request, header)
+	case query.Has(signatureQuery):
+		return parseQuery(request, query)
+	}
+	return nil, apierror.AccessDenied.Errorf("the request is not signed, and anonymous access is not supported")
+}
+
+func parseHeader(request *http.Request, header string) (*Authorization, error) {
+	fields, isSupported := strings.CutPrefix(header, algorithm+" ")
+	if !isSupported {
+		return nil, apierror.AuthorizationHeaderMalformed.Errorf("the Authorization header must start with %s", algorithm)
+	}
+	authorization := &Authorization{timestamp: request.Header.Get(dateHeader), PayloadHash: request.Header.Get(payloadHashHeader)}
+	var credential string
+	for field := range strings.SplitSeq(fields, ",") {
+		switch name, value, _ := strings.Cut(strings.TrimSpace(field), "="); name {
+		case "Credential":
+			credential = value
+		case "SignedHeaders":
+			authorization.signedHeaders = value
+		case "Signature":
+			authorization.signature = value
+		}
+	}
+	if authorization.timestamp == "" {
+		date, err := http.ParseTime(request.Header.Get("Date"))
+		if err != nil {
+			return nil, apierror.AccessDenied.Errorf("the request needs a valid X-Amz-Date or Date header")
+		}
+		authorization.timestamp = date.UTC().Format(timestampLayout)
+	}
+	if authorization.PayloadHash == "" {
+		return nil, apierror.InvalidRequest.Errorf("the request lacks the X-Amz-Content-Sha256 header")
+	}
+	return authorization, authorization.parseFields(credential, apierror.AuthorizationHeaderMalformed)
+}
+
+func parseQuery(request *http.Request, query url.Values) (*Authorization, error) {
+	malformed := apierror.AuthorizationQueryParametersError
+	if query.Get("X-Amz-Algorithm") != algorithm {
+		return nil, malformed.Errorf("X-Amz-Algorithm must be %s", algorithm)
+	}
+	expiresSeconds, err := strconv.ParseInt(query.Get("X-Amz-Expires"), 10, 32)
+	if err != nil {
+		return nil, malformed.Errorf("X-Amz-Expires must be a number of seconds")
+	}
+	authorization := &Authorization{
+		PayloadHash:    UnsignedPayload,
+		IsPresigned:    true,
+		timestamp:      query.Get(dateHeader),
+		signedHeaders:  query.Get("X-Amz-SignedHeaders"),
+		signature:      query.Get(signatureQuery),
+		expiresSeconds: expiresSeconds,
+	}
+	if query.Has(payloadHashHeader) {
+		authorization.PayloadHash = query.Get(payloadHashHeader)
+	} else if authorization.signsHeader(payloadHashHeader) {
+		authorization.PayloadHash = request.Header.Get(payloadHashHeader)
+	}
+	return authorization, authorization.parseFields(query.Get("X-Amz-Credential"), malformed)
+}
+
+// parseFields checks the fields that both forms share. malformed is the code of its errors.
+func (a *Authorization) parseFields(credential string, malformed apierror.Code) error {
+	var err error
+	if a.SignedAt, err = time.Parse(timestampLayout, a.timestamp); err != nil {
+		return malformed.Errorf("X-Amz-Date must have the form YYYYMMDDTHHMMSSZ")
+	}
+	a.AccessKey, a.scope, _ = strings.Cut(credential, "/")
+	if a.AccessKey == "" || strings.Count(a.scope, "/") != 3 || !strings.HasSuffix(a.scope, scopeSuffix) {
+		return malformed.Errorf("the credential must have the form KEY/DATE/REGION%s", scopeSuffix)
+	}
+	if date, _, _ := strings.Cut(a.scope, "/"); date != a.timestamp[:dateLength] {
+		return malformed.Errorf("the date in the credential differs from X-Amz-Date %s", a.timestamp)
+	}
+	if !a.signsHeader("host") || strings.Count(a.signedHeaders, ";") >= maxSignedHeaders {
+		return malformed.Errorf("the signed headers must include host and number at most %d", maxSignedHeaders)
+	}
+	// A repeated name would let a small request expand into a large canonical request.
+	previousName := ""
+	for name := range strings.SplitSeq(a.signedHeaders, ";") {
+		if name <= previousName || name != strings.ToLower(name) {
+			return malformed.Errorf("the signed headers must be distinct, lowercase and sorted")
+		}
+		previousName = name
+	}
+	return nil
+}
+
+func (a *Authorization) signsHeader(name string) bool {
+	for signedName := range strings.SplitSeq(a.signedHeaders, ";") {
+		if len(signedName) == len(name) && strings.EqualFold(signedName, name) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"encoding/xml"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+)
+
+type tag struct {
+	Key   exactText
+	Value exactText
+}
+
+type taggingDocument struct {
+	XMLName xml.Name `xml:"Tagging"`
+	TagSet  struct {
+		Tags []tag `xml:"Tag"`
+	}
+}
+
+func (c *call) getObjectTagging() error {
+	info, err := c.Client.Stat(c.ctx, c.bucket, c.key)
+	if err != nil {
+		return err
+	}
+	var response struct {
+		taggingDocument
+		namespace
+	}
+	for _, key := range slices.Sorted(maps.Keys(info.Tags)) {
+		response.TagSet.Tags = append(response.TagSet.Tags, tag{exactText(key), exactText(info.Tags[key])})
+	}
+	return c.writeXML(response)
+}
+
+func (c *call) putObjectTagging() error {
+	var request taggingDocument
+	if err := c.readXML(&request, maxSmallXMLBytes); err != nil {
+		return err
+	}
+	tags, err := validateTags(request.TagSet.Tags)
+	if err != nil {
+		return err
+	}
+	return c.setTags(tags, http.StatusOK)
+}
+
+func (c *call) deleteObjectTagging() error { return c.setTags(nil, http.StatusNoContent) }
+
+func (c *call) setTags(tags map[string]string, status int) error {
+	if err := c.Client.SetTags(c.ctx, c.bucket, c.key, tags); err != nil {
+		return err
+	}
+	c.writeHeader(status)
+	return nil
+}
+
+func parseTaggingHeader(text string) (map[string]string, error) {
+	if text == "" {
+		return nil, nil
+	}
+	query, err := url.ParseQuery(text)
+	if err != nil {
+		return nil, apierror.InvalidArgument.Errorf("x-amz-tagging must be URL-encoded KEY=VALUE pairs")
+	}
+	var tags []tag
+	for key, values := range query {
+		for _, value := range values {
+			tags = append(tags, tag{exactText(key), exactText(value)})
+		}
+	}
+	return validateTags(tags)
+}
+
+func validateTags(tags []tag) (map[string]string, error) {
+	if len(tags) > maxTagCount {
+		return nil, apierror.InvalidTag.Errorf("the request has %d tags, the limit is %d", len(tags), maxTagCount)
+	}
+	isValid := func(text string, maxLength int) bool {
+		return utf8.ValidString(text) && utf8.RuneCountInString(text) <= maxLength && !strings.ContainsFunc(text, unicode.IsControl)
+	}
+	valid := make(map[string]string, len(tags))
+	for _, each := range tags {
+		key, value := string(each.Key), string(each.Value)
+		if _, isRepeated := valid[key]; isRepeated || key == "" || !isValid(key, maxTagKeyLength) || !isValid(value, maxTagValueLength) {
+			return nil, apierror.InvalidTag.Errorf("the tag %.32q needs a unique key of 1 to %d characters and a value of at most %d, without control characters",
+				key, maxTagKeyLength, maxTagValueLength)
+		}
+		valid[key] = value
+	}
+	return valid, nil
+}

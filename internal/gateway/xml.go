@@ -1,0 +1,137 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+)
+
+const (
+	storageClass  = "STANDARD"
+	nullVersionID = "null"
+)
+
+// namespace is embedded in the root element of each response.
+type namespace struct {
+	Attribute namespaceAttribute `xml:"xmlns,attr"`
+}
+
+type namespaceAttribute struct{}
+
+func (namespaceAttribute) MarshalText() ([]byte, error) {
+	return []byte("http://s3.amazonaws.com/doc/2006-03-01/"), nil
+}
+
+type owner struct {
+	ID          string
+	DisplayName string
+}
+
+// clusterOwner owns everything, because access depends on grants alone.
+var clusterOwner = &owner{ID: "cpstore", DisplayName: "cpstore"}
+
+// exactText is text that must not be altered, such as a key. encoding/xml would
+// replace the characters that XML 1.0 excludes with U+FFFD, and so name another
+// key; exactText writes them as character references, as Amazon S3 does.
+type exactText string
+
+func (t exactText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) error {
+	isExcluded := func(character rune) bool { return character < ' ' || character == 0xFFFE || character == 0xFFFF }
+	if !strings.ContainsFunc(string(t), isExcluded) {
+		return encoder.EncodeElement(string(t), start)
+	}
+	var escaped strings.Builder
+	for _, character := range t {
+		if isExcluded(character) || strings.ContainsRune("<>&", character) {
+			fmt.Fprintf(&escaped, "&#x%X;", character)
+		} else {
+			escaped.WriteRune(character)
+		}
+	}
+	return encoder.EncodeElement(struct {
+		Text string `xml:",innerxml"`
+	}{escaped.String()}, start)
+}
+
+func formatTimestamp(timestamp time.Time) string {
+	return timestamp.UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+// formatModifiedTime truncates to seconds, so that a listing agrees with Last-Modified.
+func formatModifiedTime(modifiedAt time.Time) string {
+	return formatTimestamp(modifiedAt.Truncate(time.Second))
+}
+
+func (c *call) writeXML(document any) error { return c.writeXMLStatus(http.StatusOK, document) }
+
+func (c *call) writeXMLStatus(status int, document any) error {
+	encoded := bytes.NewBufferString(xml.Header)
+	if err := xml.NewEncoder(encoded).Encode(document); err != nil {
+		return err
+	}
+	c.setHeader("Content-Type", "application/xml")
+	c.setHeader("Content-Length", strconv.Itoa(encoded.Len()))
+	c.writeHeader(status)
+	_, err := encoded.WriteTo(c.response)
+	return err
+}
+
+// readDocument returns the verified request body, of at most limitBytes.
+func (c *call) readDocument(declared checksum, limitBytes int64) ([]byte, error) {
+	body, err := c.openBody(declared, sizeLimit{limitBytes, apierror.MaxMessageLengthExceeded})
+	if err != nil {
+		return nil, err
+	}
+	defer body.close()
+	if err := c.admitDocument(body); err != nil {
+		return nil, err
+	}
+	encoded, err := io.ReadAll(body)
+	if err != nil {
+		return nil, err
+	}
+	_, err = body.verify()
+	return encoded, err
+}
+
+// readXML decodes the request body, which any checksum header describes.
+func (c *call) readXML(document any, limitBytes int64) error {
+	declared, err := c.parseChecksum()
+	if err != nil {
+		return err
+	}
+	encoded, err := c.readDocument(declared, limitBytes)
+	if err != nil {
+		return err
+	}
+	return decodeXML(encoded, document)
+}
+
+// decodeXML ignores namespaces, which htslib omits. encoding/xml expands no declared entities.
+func decodeXML(encoded []byte, document any) error {
+	if bytes.Count(encoded, []byte("<"))-bytes.Count(encoded, []byte("</")) > maxXMLElements {
+		return apierror.MalformedXML.Errorf("the XML body has more than %d elements", maxXMLElements)
+	}
+	for segment := range bytes.SplitSeq(encoded, []byte("<")) {
+		if len(segment) > maxXMLSegmentBytes {
+			return apierror.MalformedXML.Errorf("the XML body has a tag or a text of more than %d bytes", maxXMLSegmentBytes)
+		}
+	}
+	if err := xml.Unmarshal(encoded, document); err != nil {
+		return apierror.MalformedXML.Errorf("the XML body is invalid: %.200s", err.Error())
+	}
+	return nil
+}
+
+// anyElement is an element whose name is data.
+type anyElement struct {
+	XMLName xml.Name
+	Value   string `xml:",chardata"`
+}

@@ -1,0 +1,100 @@
+package control
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Every process holds the map, so it cannot keep every bucket tombstone. A pruned tombstone moves
+// to a row that only the control group stores, from which its name gets its ID back.
+
+func makeRowKey(kind byte, id []byte) []byte {
+	return slices.Concat(multiraft.KeyPrefix(protocol.ControlGroupID), []byte{kind}, id)
+}
+
+// archivePrunedBuckets moves the rows of the buckets that previous has and next lacks. Revision0 only deletes them.
+func archivePrunedBuckets(batch *pebble.Batch, previous, next *clustermap.View) (err error) {
+	for _, bucket := range previous.Buckets() {
+		if !bucket.IsDeleted || (next.Bucket(bucket.Id) != nil) {
+			continue
+		}
+		mapKey := makeRowKey(rowBucket, binary.BigEndian.AppendUint32(nil, bucket.Id))
+		err = errors.Join(err, batch.Delete(mapKey, nil))
+		if next.Settings().Revision >= protocol.Revision1 {
+			value, encodeErr := encodeMap(&protocol.ClusterMap{Buckets: []*protocol.Bucket{bucket}})
+			err = errors.Join(err, encodeErr, batch.Set(makeRowKey(rowPrunedBucket, []byte(bucket.Name)), value, nil))
+		}
+	}
+	return err
+}
+
+// readPrunedBucket returns the last pruned tombstone with the given name, or nil.
+func readPrunedBucket(rows pebble.Reader, name string) (*protocol.Bucket, error) {
+	value, closer, err := rows.Get(makeRowKey(rowPrunedBucket, []byte(name)))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	row := new(protocol.ClusterMap)
+	if err == nil {
+		defer closer.Close()
+		err = mergeEncodedMap(row, value)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the pruned tombstone of bucket %q: %w", name, err)
+	}
+	return findLatestBucket(row.Buckets, name), nil
+}
+
+// RecoverArchive reduces the copied rows of a control replica to the archive of recoveredMap, which becomes the
+// replica's genesis. The rows may be older or newer than that map, but must descend from the same recovery, or
+// two names could share an ID. hasSeal is as in RetireUnsealedBuckets. The caller must flush db.
+func RecoverArchive(db *pebble.DB, recoveredMap *protocol.ClusterMap, hasSeal SealChecker) error {
+	copiedMap, err := readRows(db)
+	if err != nil {
+		return err
+	}
+	view := clustermap.New(recoveredMap)
+	batch := db.NewIndexedBatch()
+	defer batch.Close()
+	err = errors.Join(
+		archivePrunedBuckets(batch, clustermap.New(copiedMap), view),
+		dropUnusableTombstones(batch, view, hasSeal),
+		batch.DeleteRange(multiraft.KeyPrefix(protocol.ControlGroupID), makeRowKey(rowPrunedBucket, nil), nil),
+	)
+	if err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// dropUnusableTombstones deletes each archived tombstone whose ID is in view, or whose seal a shard lacks.
+func dropUnusableTombstones(batch *pebble.Batch, view *clustermap.View, hasSeal SealChecker) error {
+	iterator, err := batch.NewIter(&pebble.IterOptions{
+		LowerBound: makeRowKey(rowPrunedBucket, nil), UpperBound: makeRowKey(rowPrunedBucket+1, nil),
+	})
+	if err != nil {
+		return err
+	}
+	defer iterator.Close()
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		row := new(protocol.ClusterMap)
+		err := mergeEncodedMap(row, iterator.Value())
+		for _, tombstone := range row.Buckets {
+			if (view.Bucket(tombstone.Id) != nil) || !hasSeal(tombstone.Id, tombstone.SealGeneration) {
+				err = errors.Join(err, batch.Delete(iterator.Key(), nil))
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("row %q: %w", iterator.Key(), err)
+		}
+	}
+	return iterator.Error()
+}

@@ -1,0 +1,258 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// maxOptionalMoves is the number of unfinished changes at which no replica is moved merely for balance.
+// It bounds the snapshot traffic after a server is added.
+const maxOptionalMoves = 8
+
+// balancer places replicas and preferred leaders.
+//
+// A replica is marked as leaving in the epoch that adds its successor, so that the group's leader exchanges the two
+// in one joint change. If both were voters, the loss of a rack that they share would cost the group its quorum.
+// A leaving replica keeps its data while the map lists it, and becomes a member again if its successor fails.
+type balancer struct {
+	*draft
+	// candidates are the nodes that may receive a replica.
+	candidates []*protocol.Node
+	// replicaCounts is by node ID, as it will be when the unfinished changes end.
+	replicaCounts map[uint32]int
+}
+
+func newBalancer(d *draft, candidates []*protocol.Node) *balancer {
+	b := &balancer{draft: d, candidates: candidates, replicaCounts: map[uint32]int{}}
+	for _, group := range d.Groups {
+		for _, replica := range listMembers(group) {
+			if !b.isStale(replica) {
+				b.replicaCounts[replica.NodeID()]++
+			}
+		}
+	}
+	return b
+}
+
+// listMembers returns the replicas that are not leaving: the voters that the group's leader aims for.
+func listMembers(group *protocol.Group) []*protocol.Replica {
+	return slices.DeleteFunc(slices.Clone(group.Replicas), (*protocol.Replica).GetIsLeaving)
+}
+
+func excludeReplica(replicas []*protocol.Replica, excluded *protocol.Replica) []*protocol.Replica {
+	return slices.DeleteFunc(slices.Clone(replicas), func(replica *protocol.Replica) bool { return replica == excluded })
+}
+
+func (b *balancer) getNode(replica *protocol.Replica) *protocol.Node {
+	return getRecord(b.Nodes, replica.NodeID())
+}
+
+func (b *balancer) isStale(replica *protocol.Replica) bool {
+	return replica.StoreId != b.getNode(replica).StoreId
+}
+
+func (b *balancer) isBroken(replica *protocol.Replica) bool {
+	return b.isStale(replica) || b.getNode(replica).State != stateActive
+}
+
+func (b *balancer) isHealthy(replica *protocol.Replica, report *protocol.GroupReport) bool {
+	return !b.isStale(replica) && !b.getNode(replica).IsDown && slices.Contains(report.HealthyVoterIds, replica.Id)
+}
+
+// balance makes at most one membership change per group. A group without a report may have no quorum, and is not changed.
+func (b *balancer) balance(reports map[uint32]*protocol.GroupReport, load loadObservation) {
+	var stableGroups []*protocol.Group
+	unfinishedCount := 0
+	for _, group := range b.Groups {
+		report := reports[group.Id]
+		if report == nil {
+			continue
+		}
+		if report.ConfigurationEpoch >= group.Epoch {
+			// An older configuration may be about to add the replica, so only this one proves its absence.
+			group.Replicas = slices.DeleteFunc(group.Replicas, func(replica *protocol.Replica) bool {
+				return replica.IsLeaving && !slices.Contains(report.ReplicaIds, replica.Id)
+			})
+		}
+		if len(listMembers(group)) > int(b.Settings.ReplicaCount) {
+			b.removeSurplus(group, report)
+		} else {
+			b.repair(group, report)
+		}
+		isUnready := func(replica *protocol.Replica) bool {
+			return replica.IsLeaving || b.isBroken(replica) || !b.isHealthy(replica, report)
+		}
+		switch {
+		case len(group.Replicas) > int(b.Settings.ReplicaCount):
+			unfinishedCount++
+		case !slices.ContainsFunc(group.Replicas, isUnready):
+			stableGroups = append(stableGroups, group)
+		}
+	}
+	b.placeLeaders(reports, load)
+	if clustermap.IsRebalancingPaused(b.Settings, b.Nodes) {
+		return
+	}
+	for _, group := range stableGroups {
+		if unfinishedCount < maxOptionalMoves && b.startMove(group) {
+			unfinishedCount++
+		}
+	}
+	isSettled := unfinishedCount == 0 && len(stableGroups) == len(b.Groups)
+	if load.isSustained && isSettled && !slices.ContainsFunc(b.candidates, (*protocol.Node).GetIsSlow) {
+		b.startExchange(b.newLeaderPlacement(reports, load.rates))
+	}
+}
+
+// repair replaces one broken member, or adds a missing one.
+func (b *balancer) repair(group *protocol.Group, report *protocol.GroupReport) {
+	kept := listMembers(group)
+	replaced := b.chooseReplaced(group, report)
+	if replaced == nil && len(kept) == int(b.Settings.ReplicaCount) {
+		return
+	}
+	kept = excludeReplica(kept, replaced)
+	if !b.hasQuorum(kept, 1, report) {
+		return
+	}
+	reinstated := findRecord(group.Replicas, func(replica *protocol.Replica) bool {
+		return replica.IsLeaving && !b.isStale(replica) && slices.Contains(b.candidates, b.getNode(replica))
+	})
+	node := b.chooseNode(group, kept)
+	switch {
+	case reinstated != nil:
+		reinstated.IsLeaving = false
+		b.replicaCounts[reinstated.NodeID()]++
+	case node != nil:
+		b.addReplica(group, node)
+	default:
+		return
+	}
+	if replaced != nil {
+		b.markLeaving(replaced)
+	}
+}
+
+// chooseReplaced returns the member that most needs a replacement, or nil.
+func (b *balancer) chooseReplaced(group *protocol.Group, report *protocol.GroupReport) *protocol.Replica {
+	members := listMembers(group)
+	hasFailed := func(replica *protocol.Replica) bool { return b.isBroken(replica) && !b.isHealthy(replica, report) }
+	failed := cmp.Or(findRecord(members, b.isStale), findRecord(members, hasFailed))
+	if len(members) == len(group.Replicas) {
+		// A draining replica that still works goes last, because it counts toward the quorum.
+		return cmp.Or(failed, findRecord(members, b.isBroken))
+	}
+	// A change is unfinished. It waits for its newest member, so that one is replaced without the repair delay.
+	newest := clustermap.FindNewestReplica(members)
+	if hasFailed(newest) || b.getNode(newest).IsDown {
+		return newest
+	}
+	return failed
+}
+
+// hasQuorum reports whether the healthy members and addedCount new replicas are a majority of them all.
+func (b *balancer) hasQuorum(members []*protocol.Replica, addedCount int, report *protocol.GroupReport) bool {
+	healthyCount := addedCount
+	for _, replica := range members {
+		if b.isHealthy(replica, report) {
+			healthyCount++
+		}
+	}
+	return 2*healthyCount > len(members)+addedCount
+}
+
+// removeSurplus ends a move that v0.1.0 began by adding a member. It abandons a failed member or, once all are
+// healthy, removes the worst placed.
+func (b *balancer) removeSurplus(group *protocol.Group, report *protocol.GroupReport) {
+	members := listMembers(group)
+	surplus := findRecord(members, func(replica *protocol.Replica) bool { return b.isStale(replica) || b.getNode(replica).IsDown })
+	if surplus == nil {
+		surplus = cmp.Or(findRecord(members, b.isBroken), b.chooseSurplus(members))
+		if slices.ContainsFunc(members, func(replica *protocol.Replica) bool { return replica != surplus && !b.isHealthy(replica, report) }) ||
+			!b.isBroken(surplus) && !b.isHealthy(surplus, report) {
+			b.replicaCounts[surplus.NodeID()]--
+			return
+		}
+	}
+	if b.hasQuorum(excludeReplica(members, surplus), 0, report) {
+		b.markLeaving(surplus)
+	}
+}
+
+// startMove replaces a replica if that separates failure domains or evens out replica counts.
+func (b *balancer) startMove(group *protocol.Group) bool {
+	var source *protocol.Replica
+	var target *protocol.Node
+	// A move between nodes whose counts differ by one would only swap the counts.
+	bestGain := []int{0, 1}
+	for _, replica := range group.Replicas {
+		kept := excludeReplica(group.Replicas, replica)
+		node := b.chooseNode(group, kept)
+		if node == nil {
+			return false
+		}
+		gain := []int{b.scoreConflicts(b.getNode(replica), kept) - b.scoreConflicts(node, kept), b.replicaCounts[replica.NodeID()] - b.replicaCounts[node.Id]}
+		if slices.Compare(gain, bestGain) > 0 {
+			source, target, bestGain = replica, node, gain
+		}
+	}
+	if source == nil {
+		return false
+	}
+	b.addReplica(group, target)
+	b.markLeaving(source)
+	return true
+}
+
+// scoreConflicts measures the failure domains that node shares with replicas. A machine outweighs any number of racks.
+func (b *balancer) scoreConflicts(node *protocol.Node, replicas []*protocol.Replica) (score int) {
+	for _, replica := range replicas {
+		other := b.getNode(replica)
+		if other.Machine == node.Machine {
+			score += 100
+		}
+		if other.Rack == node.Rack {
+			score++
+		}
+	}
+	return score
+}
+
+// chooseNode returns the best candidate for a replica beside kept, or nil. A store hosts one replica of a group.
+func (b *balancer) chooseNode(group *protocol.Group, kept []*protocol.Replica) (best *protocol.Node) {
+	var bestCost []int
+	for offset := range b.candidates {
+		// Each group starts at another candidate, so that ties do not put the same nodes together in every group.
+		node := b.candidates[(uint64(offset)+uint64(group.Id))%uint64(len(b.candidates))]
+		if slices.ContainsFunc(group.Replicas, func(replica *protocol.Replica) bool { return replica.NodeID() == node.Id && !b.isStale(replica) }) ||
+			slices.ContainsFunc(kept, func(replica *protocol.Replica) bool { return replica.NodeID() == node.Id }) {
+			continue
+		}
+		if cost := []int{b.scoreConflicts(node, kept), b.replicaCounts[node.Id]}; best == nil || slices.Compare(cost, bestCost) < 0 {
+			best, bestCost = node, cost
+		}
+	}
+	return best
+}
+
+func (b *balancer) chooseSurplus(members []*protocol.Replica) *protocol.Replica {
+	computeCost := func(replica *protocol.Replica) []int {
+		return []int{b.scoreConflicts(b.getNode(replica), excludeReplica(members, replica)), b.replicaCounts[replica.NodeID()]}
+	}
+	return slices.MaxFunc(members, func(x, y *protocol.Replica) int { return slices.Compare(computeCost(x), computeCost(y)) })
+}
+
+func (b *balancer) addReplica(group *protocol.Group, node *protocol.Node) {
+	group.Replicas = append(group.Replicas, &protocol.Replica{Id: protocol.NewReplicaID(node.Id, uint32(b.Epoch)), StoreId: node.StoreId})
+	b.replicaCounts[node.Id]++
+}
+
+func (b *balancer) markLeaving(replica *protocol.Replica) {
+	replica.IsLeaving = true
+	if !b.isStale(replica) {
+		b.replicaCounts[replica.NodeID()]--
+	}
+}

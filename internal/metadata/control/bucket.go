@@ -1,0 +1,177 @@
+package control
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	maxRequestIDBytes = 32
+	// maxPrunableBuckets is the number of tombstones at which a new bucket drops the older half.
+	maxPrunableBuckets = 4096
+)
+
+func searchBuckets(buckets []*protocol.Bucket, id uint32) (index int, isFound bool) {
+	return slices.BinarySearchFunc(buckets, id, func(bucket *protocol.Bucket, id uint32) int {
+		return cmp.Compare(bucket.Id, id)
+	})
+}
+
+// findBucket returns the bucket with the given ID, or nil.
+func findBucket(buckets []*protocol.Bucket, id uint32) *protocol.Bucket {
+	index, isFound := searchBuckets(buckets, id)
+	if !isFound {
+		return nil
+	}
+	return buckets[index]
+}
+
+// findLatestBucket returns the bucket or tombstone with the given name and the highest ID, or nil.
+func findLatestBucket(buckets []*protocol.Bucket, name string) *protocol.Bucket {
+	for _, bucket := range slices.Backward(buckets) {
+		if bucket.Name == name {
+			return bucket
+		}
+	}
+	return nil
+}
+
+func listChangedBuckets(before, after []*protocol.Bucket) (changed []*protocol.Bucket) {
+	for _, bucket := range after {
+		if !bucket.EqualVT(findBucket(before, bucket.Id)) {
+			changed = append(changed, bucket)
+		}
+	}
+	return changed
+}
+
+// getNextBucketID never repeats an ID, because the record with the highest ID is never dropped.
+func getNextBucketID(buckets []*protocol.Bucket) uint32 {
+	if len(buckets) == 0 {
+		return 1
+	}
+	return buckets[len(buckets)-1].Id + 1
+}
+
+// computePrunedEpoch returns a pruned_epoch that leaves fewer than maxPrunableBuckets tombstones.
+func (d *draft) computePrunedEpoch() uint64 {
+	var deletionEpochs []uint64
+	for _, bucket := range d.Buckets {
+		if clustermap.IsPrunable(bucket) {
+			deletionEpochs = append(deletionEpochs, bucket.Epoch)
+		}
+	}
+	if len(deletionEpochs) < maxPrunableBuckets {
+		return d.PrunedEpoch
+	}
+	slices.Sort(deletionEpochs)
+	return min(deletionEpochs[len(deletionEpochs)-maxPrunableBuckets/2-1], d.base.Epoch)
+}
+
+// addBucket inserts bucket or replaces the tombstone with its ID, and drops old tombstones if there are many.
+func (d *draft) addBucket(bucket *protocol.Bucket) error {
+	prunedEpoch := d.computePrunedEpoch()
+	buckets := clustermap.PruneBuckets(d.Buckets, prunedEpoch)
+	index, isFound := searchBuckets(buckets, bucket.Id)
+	if isFound {
+		buckets[index] = bucket
+	} else {
+		buckets = slices.Insert(buckets, index, bucket)
+	}
+	if getNextBucketID(buckets) < getNextBucketID(d.Buckets) {
+		// The new epoch exempts the tombstone with the highest ID from pruning.
+		highest := d.Buckets[len(d.Buckets)-1].CloneVT()
+		highest.DeletionEpoch = highest.GetLastDeletionEpoch()
+		highest.Epoch = d.Epoch
+		buckets = append(buckets, highest)
+	}
+	previousBuckets := d.Buckets
+	d.Buckets = buckets
+	if err := d.checkAccessCapacity(nil); err != nil {
+		d.Buckets = previousBuckets
+		return err
+	}
+	d.PrunedEpoch = prunedEpoch
+	return nil
+}
+
+// findPredecessor returns the latest record of a bucket name, or nil. From Revision1 on, that may be a pruned one.
+func (d *draft) findPredecessor(name string) (*protocol.Bucket, error) {
+	latest := findLatestBucket(d.Buckets, name)
+	if (latest != nil) || (d.Settings.Revision == protocol.Revision0) {
+		return latest, nil
+	}
+	// A tombstone that this draft has pruned is not archived yet.
+	if pruned := findLatestBucket(d.base.Buckets, name); pruned != nil {
+		return pruned, nil
+	}
+	return readPrunedBucket(d.rows, name)
+}
+
+// limitKnownEpoch replaces a request's known_epoch with the base epoch if it is unset or higher.
+func (d *draft) limitKnownEpoch(knownEpoch uint64) uint64 {
+	return cmp.Or(min(knownEpoch, d.base.Epoch), d.base.Epoch)
+}
+
+func (d *draft) createBucket(request *protocol.CreateBucketRequest, nowUnixMs int64) error {
+	if err := protocol.ValidateBucketName(request.Name); err != nil {
+		return err
+	}
+	if len(request.RequestId) == 0 || len(request.RequestId) > maxRequestIDBytes {
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"request_id has %d bytes, expected 1 to %d", len(request.RequestId), maxRequestIDBytes)
+	}
+	isRetry := slices.ContainsFunc(d.Buckets, func(bucket *protocol.Bucket) bool {
+		return (bucket.Name == request.Name) && bytes.Equal(bucket.RequestId, request.RequestId)
+	})
+	if isRetry {
+		return nil
+	}
+	latest, err := d.findPredecessor(request.Name)
+	if err != nil {
+		return err
+	}
+	knownEpoch := d.limitKnownEpoch(request.KnownEpoch)
+	switch {
+	case knownEpoch < d.PrunedEpoch:
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"the request has known_epoch %d, but duplicates are recognized only from epoch %d on",
+			knownEpoch, d.PrunedEpoch)
+	case latest == nil:
+	case latest.IsDeleted && latest.IsWriteOnce:
+		return protocol.Errorf(protocol.Code_BUCKET_EXISTS,
+			"bucket name %q belonged to a write-once bucket and cannot be used again", request.Name)
+	case !latest.IsDeleted || (latest.GetLastDeletionEpoch() > knownEpoch):
+		return protocol.Errorf(protocol.Code_BUCKET_EXISTS, "bucket %q already exists", request.Name)
+	}
+	bucket := &protocol.Bucket{
+		Id: getNextBucketID(d.Buckets), Name: request.Name, IsWriteOnce: request.IsWriteOnce,
+		CreatedUnixMs: nowUnixMs, RequestId: request.RequestId,
+	}
+	if d.canReuseID(latest) {
+		// The ID selects each key's shard, so the name keeps its outcomes and its versions keep growing.
+		bucket.Id = latest.Id
+		bucket.SealGeneration = latest.SealGeneration + 1
+		bucket.DeletionEpoch = latest.GetLastDeletionEpoch()
+	}
+	return d.addBucket(bucket)
+}
+
+// canReuseID reports whether a new bucket takes the ID of its name's tombstone, which may be nil.
+func (d *draft) canReuseID(tombstone *protocol.Bucket) bool {
+	return (tombstone != nil) && !tombstone.IsIdRetired && (d.Settings.Revision >= protocol.Revision1)
+}
+
+// reconcileRecoveredBuckets allows for recovered shards that are older or newer than the draft.
+func (d *draft) reconcileRecoveredBuckets() {
+	for _, bucket := range d.Buckets {
+		if !bucket.IsDeleted {
+			// This voids the seal of a deletion that the map has lost.
+			bucket.SealGeneration += d.Epoch
+		}
+	}
+}

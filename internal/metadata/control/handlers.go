@@ -1,0 +1,140 @@
+package control
+
+import (
+	"context"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+func (s *Service) registerHandlers() {
+	server := s.options.Server
+	s.options.Router.PreferControlReplicas()
+	rpc.Handle(server, protocol.Method_WATCH_MAP, rpc.AccessKey, s.watchMap)
+	rpc.Handle(server, protocol.Method_GET_MAP, rpc.AccessKey, s.getMap)
+	rpc.Handle(server, protocol.Method_REGISTER_NODE, rpc.AccessNode, s.registerNode)
+	rpc.Handle(server, protocol.Method_HEARTBEAT, rpc.AccessNode, s.receiveHeartbeat)
+	rpc.Handle(server, protocol.Method_DELETE_BUCKET, rpc.AccessKey, s.deleteBucket)
+	rpc.Handle(server, protocol.Method_GET_STATUS, rpc.AccessAdmin, s.getStatus)
+	handleChange(s, protocol.Method_CREATE_BUCKET, rpc.AccessKey, func(d *draft, request *protocol.CreateBucketRequest) error {
+		return d.createBucket(request, s.options.WallClock().UnixMilli())
+	})
+	handleChange(s, protocol.Method_CREATE_KEY, rpc.AccessAdmin, func(d *draft, request *protocol.CreateKeyRequest) error {
+		err := d.checkKeyRequestAge(request)
+		if err != nil {
+			return err
+		}
+		return d.createKey(request.Key, s.options.WallClock().UnixMilli())
+	})
+	handleChange(s, protocol.Method_REVOKE_KEY, rpc.AccessAdmin, func(d *draft, request *protocol.RevokeKeyRequest) error {
+		return d.revokeKey(request.Id)
+	})
+	handleChange(s, protocol.Method_DRAIN_NODE, rpc.AccessAdmin, func(d *draft, request *protocol.DrainNodeRequest) error {
+		return d.drainNode(request.Name)
+	})
+	handleChange(s, protocol.Method_DRAIN_DISK, rpc.AccessAdmin, func(d *draft, request *protocol.DrainDiskRequest) error {
+		return d.drainDisk(request.DiskId)
+	})
+	handleChange(s, protocol.Method_CONFIRM_RECOVERY, rpc.AccessAdmin, (*draft).confirmRecovery)
+	setMaintenance := func(d *draft, request *protocol.SetMaintenanceRequest) error {
+		return d.setMaintenance(request, s.options.WallClock())
+	}
+	handleChange(s, protocol.Method_SET_MAINTENANCE, rpc.AccessAdmin, setMaintenance)
+	handleChange(s, protocol.Method_FORGET_MOUNT, rpc.AccessAdmin, (*draft).forgetMount)
+	handleChange(s, protocol.Method_UPDATE_SETTINGS, rpc.AccessAdmin, func(d *draft, request *protocol.UpdateSettingsRequest) error {
+		return d.updateSettings(request.Settings)
+	})
+}
+
+// handleChange registers a method that is one change to the map and returns MapChange.
+func handleChange[Request any, Pointer interface {
+	*Request
+	rpc.Message
+}](s *Service, method protocol.Method, access rpc.Access, apply func(*draft, *Request) error) {
+	rpc.Handle[Request, Pointer](s.options.Server, method, access, func(ctx context.Context, call *rpc.Call, request *Request) (rpc.Message, error) {
+		if err := s.authorizeChange(call.KeyID()); err != nil {
+			return nil, err
+		}
+		epoch, err := s.commit(ctx, &change{apply: func(d *draft) error { return apply(d, request) }})
+		return &protocol.MapChange{Epoch: epoch}, err
+	})
+}
+
+// authorizeChange requires the least that any change needs: an administrator key, or a write grant on every bucket.
+func (s *Service) authorizeChange(keyID string) error {
+	view, _, err := s.getLeaderView()
+	if err != nil {
+		return err
+	}
+	err = view.AuthorizeName(keyID, clustermap.AllBuckets, clustermap.Write)
+	if protocol.GetCode(err) == protocol.Code_PERMISSION_DENIED {
+		return protocol.Errorf(protocol.Code_PERMISSION_DENIED,
+			"creating and deleting buckets requires an administrator key or a write grant on %q, which access key %q lacks", clustermap.AllBuckets, keyID)
+	}
+	return err
+}
+
+func (s *Service) registerNode(ctx context.Context, _ *rpc.Call, request *protocol.RegisterNodeRequest) (rpc.Message, error) {
+	var response *protocol.RegisterNodeResponse
+	epoch, err := s.commit(ctx, &change{isRegistration: true, apply: func(d *draft) (err error) {
+		if response, err = d.registerNode(request); response.GetNodeId() != 0 {
+			s.observer.recordRegistration(response.NodeId, response.DiskIds)
+		}
+		return err
+	}})
+	if err != nil {
+		return nil, err
+	}
+	response.Epoch = epoch
+	return response, nil
+}
+
+func (s *Service) receiveHeartbeat(_ context.Context, _ *rpc.Call, request *protocol.HeartbeatRequest) (rpc.Message, error) {
+	view, _, err := s.getLeaderView()
+	if err != nil {
+		return nil, err
+	}
+	if view.Node(request.NodeId) == nil {
+		return nil, protocol.Errorf(protocol.Code_STALE_MAP, "node %d is not in the cluster map at epoch %d", request.NodeId, view.Epoch())
+	}
+	syncCounts := s.observer.recordHeartbeat(view, request)
+	return &protocol.HeartbeatResponse{SyncCounts: syncCounts, ClusterUnixMs: s.observer.getClusterUnixMs()}, nil
+}
+
+func (s *Service) getMap(ctx context.Context, call *rpc.Call, request *protocol.GetMapRequest) (rpc.Message, error) {
+	view, err := s.readView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := s.publisher.publish(view).encodeDelta(request.KnownEpoch, call.KeyID())
+	if err != nil {
+		return nil, err
+	}
+	s.addClusterTime(reply, call, request.KnownEpoch)
+	return reply, nil
+}
+
+func (s *Service) watchMap(ctx context.Context, call *rpc.Call, request *protocol.WatchMapRequest) (rpc.Message, error) {
+	reply, err := s.publisher.watch(ctx, request, call.KeyID())
+	if err != nil {
+		return nil, err
+	}
+	s.addClusterTime(reply, call, request.KnownEpoch)
+	return reply, nil
+}
+
+// addClusterTime skips nodes, which get the time from their heartbeats. A client issues IDs as soon as it has a map,
+// so its first one waits for the time. The client meanwhile asks other servers.
+func (s *Service) addClusterTime(reply *mapMessage, call *rpc.Call, knownEpoch uint64) {
+	if (s.options.ReadRecentTime == nil) || (call.KeyID() == protocol.NodeKeyID) {
+		return
+	}
+	if knownEpoch == 0 {
+		s.options.RefreshExpiredClock()
+	}
+	now, isRecent := s.options.ReadRecentTime()
+	if isRecent {
+		reply.ClusterUnixMs = now.UnixMilli()
+	}
+}

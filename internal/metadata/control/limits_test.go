@@ -1,0 +1,125 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+func (f *mapFixture) modify(apply func(*draft)) {
+	require.NoError(f.t, f.commit(func(d *draft) error {
+		d.Settings.Revision = protocol.Revision1
+		apply(d)
+		return nil
+	}))
+}
+
+func newNumberedKey(number int) *protocol.AccessKey {
+	return &protocol.AccessKey{Id: fmt.Sprintf("key-%07d", number), Secret: "0123456789abcdef0123456789abcdef01234567"}
+}
+
+func TestKeysCanBeRotatedWithoutEnd(t *testing.T) {
+	const instrumentCount = 3000
+	f := newMapFixture(t)
+	f.modify(func(d *draft) { d.Keys = append(d.Keys, newNumberedKey(0)) })
+	staleView := f.View
+	f.modify(func(d *draft) { require.NoError(t, d.revokeKey(newNumberedKey(0).Id)) })
+	for first := 1; first < 3*MaxKeyCount; first += instrumentCount {
+		f.modify(func(d *draft) {
+			for number := first + 1; number < first+instrumentCount; number++ {
+				d.Keys = append(d.Keys, &protocol.AccessKey{Id: newNumberedKey(number).Id, IsRevoked: true})
+			}
+			require.NoError(t, d.createKey(newNumberedKey(first), 1))
+		})
+		f.modify(func(d *draft) { require.NoError(t, d.revokeKey(newNumberedKey(first).Id)) })
+		require.Less(t, len(f.Keys()), maxRevokedKeyCount)
+	}
+
+	caughtUp, err := staleView.Apply(f.Delta(staleView.Epoch()))
+	require.NoError(t, err)
+	require.Nil(t, caughtUp.Key(newNumberedKey(0).Id), "a node that missed the revocation must lose the key")
+	duplicate := &protocol.CreateKeyRequest{Key: newNumberedKey(0), KnownEpoch: staleView.Epoch() - 1}
+	require.Error(t, newDraft(f.Delta(0)).checkKeyRequestAge(duplicate))
+}
+
+// addFleet fills the map with storage servers in the given state, up to MaxNodeCount and MaxDiskCount.
+func (f *mapFixture) addFleet(state protocol.State) {
+	f.modify(func(d *draft) {
+		firstNodeID := uint32(len(d.Nodes) + 1)
+		for id := firstNodeID; id <= MaxNodeCount; id++ {
+			name := fmt.Sprintf("storage-%d", id)
+			d.Nodes = append(d.Nodes, &protocol.Node{
+				Id: id, Name: name, Machine: name, Address: name + ".example.org:7400", StartId: 1,
+				Role: protocol.Role_ROLE_STORAGE, State: state,
+			})
+		}
+		for index := range uint32(MaxDiskCount) {
+			mountPoint := fmt.Sprintf("/srv/disks/wwn-0x5000c500%08x", index)
+			d.Disks = append(d.Disks, &protocol.Disk{
+				Id: index + 1, NodeId: firstNodeID + index/12, StoreId: uint64(index) + 1000, State: state,
+				Path: mountPoint + "/cpstore", MountPoint: mountPoint,
+				CapacityBytes: 16e12, FreeBytes: 8e12, StoredBytes: 8e12,
+			})
+		}
+	})
+}
+
+func TestRemovedNodesAndDisksDoNotCountTowardLimits(t *testing.T) {
+	f := newMapFixture(t)
+	f.addFleet(stateRemoved)
+	response := f.register(newStorageNode(MaxNodeCount+1), newDisk("/data", 1))
+	require.Equal(t, []uint32{MaxDiskCount + 1}, response.DiskIds)
+
+	f = newMapFixture(t)
+	f.addFleet(stateActive)
+	_, err := f.send(f.newRegistration(newStorageNode(MaxNodeCount+1), newDisk("/data", 1)))
+	require.ErrorContains(t, err, "limit of 20000 disks")
+}
+
+func TestStatusOfLargestClusterFitsInOneReply(t *testing.T) {
+	f := newMapFixture(t)
+	f.addFleet(stateActive)
+	require.NoError(t, newDraft(f.Delta(0)).checkTopologyCapacity(0, 0, 0))
+	require.Less(t, f.Delta(0).SizeVT(), multiraft.MaxProposalBytes)
+	observed := newObservation()
+	for _, node := range f.Nodes() {
+		observed.nodes[node.Id] = nodeObservation{heartbeat: &protocol.HeartbeatRequest{
+			NodeId: node.Id, Version: "v0.2.0",
+			RecommendedSysctls: []string{"net.ipv4.tcp_slow_start_after_idle=0", "net.ipv4.tcp_congestion_control=cubic"},
+		}}
+	}
+	for _, disk := range f.Disks() {
+		heartbeat := observed.nodes[disk.NodeId].heartbeat
+		heartbeat.Disks = append(heartbeat.Disks, &protocol.DiskReport{
+			DiskId: disk.Id, CapacityBytes: 16e12, FreeBytes: 8e12, StoredBytes: 8e12, FragmentCount: 40e6,
+			UnconfirmedFragmentCount: 1000, OldestUnconfirmedAgeMs: 300e3, ReclaimedBytes: 1e12, UnreclaimedBytes: 1e9,
+		})
+	}
+	observed.indexReports(f.View)
+	details := buildStatus(f.View, observed)
+	require.Greater(t, details.SizeVT(), rpc.MaxMessageBytes)
+	require.Less(t, details.SizeVT()+MaxMapBytes, rpc.MaxReplyBytes)
+	require.EqualValues(t, MaxDiskCount*16e12, admin.Summarize(details).Capacity.TotalBytes)
+}
+
+func TestDelayedMaintenanceRequestHasNoEffect(t *testing.T) {
+	f := newMapFixture(t)
+	f.modify(func(*draft) {})
+	send := func(request *protocol.SetMaintenanceRequest) error {
+		return f.commit(func(d *draft) error { return d.setMaintenance(request, time.Now()) })
+	}
+	start := &protocol.SetMaintenanceRequest{NodeIds: []uint32{1}, DurationMs: 1000, KnownEpoch: f.Epoch()}
+	require.NoError(t, send(start))
+	require.NoError(t, send(start))
+	require.True(t, f.Node(1).IsInMaintenance())
+	require.NoError(t, send(&protocol.SetMaintenanceRequest{NodeIds: []uint32{1}, KnownEpoch: f.Epoch()}))
+	require.Error(t, send(start))
+	require.False(t, f.Node(1).IsInMaintenance())
+}

@@ -1,0 +1,90 @@
+package control
+
+import (
+	"math"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// metrics exports cluster-wide gauges from the control leader. The other servers export none of them,
+// so each has one series at a time, and its absence means that there is no leader.
+type metrics struct {
+	status atomic.Pointer[protocol.ClusterStatus]
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	m := new(metrics)
+	if registerer != nil {
+		registerer.MustRegister(m)
+	}
+	return m
+}
+
+// setStatus replaces the exported state; nil withdraws it.
+func (m *metrics) setStatus(status *protocol.ClusterStatus) { m.status.Store(status) }
+
+// Describe sends nothing, which makes this an unchecked collector: its series come and go with leadership.
+func (m *metrics) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (m *metrics) Collect(output chan<- prometheus.Metric) {
+	clusterStatus := m.status.Load()
+	if clusterStatus == nil {
+		return
+	}
+	status := admin.Summarize(clusterStatus)
+	for _, gauge := range []struct {
+		name, help string
+		value      float64
+	}{
+		{"map_epoch", "Epoch of the cluster map.", float64(status.Epoch)},
+		{"under_replicated_shards", "Raft groups with a replica that is down or not yet a caught-up voter.", float64(status.UnderReplicatedShardCount)},
+		{"leaderless_shards", "Raft groups without a recent report from a leader.", float64(status.LeaderlessShardCount)},
+		{"diverged_replicas", "Metadata replicas whose state differs from another's.", float64(len(status.Divergences))},
+		{"objects", "Objects in the shards that have a leader.", float64(status.ObjectCount)},
+		{"object_bytes", "Size of the objects in the shards that have a leader.", float64(status.ObjectBytes)},
+		{"degraded_stripes", "Stripes known to lack a fragment.",
+			convertStripeCount(status, status.DegradedStripeCount)},
+		{"unreadable_stripes", "Stripes with fewer than k reachable fragments.",
+			convertStripeCount(status, status.UnreadableStripeCount)},
+		{"uncounted_shards", "Shards whose degraded stripes are not yet counted.", float64(status.UncountedShardCount)},
+		{"missing_failure_domains", "Machines or racks with free space that must be added before a put can succeed.",
+			float64(status.Capacity.MissingFailureDomainCount)},
+		{"read_only_shards", "Shards whose ID horizon is in the future.", float64(status.ReadOnlyShardCount)},
+		{"unconfirmed_recovery_shards", "Recovered shards that delete no fragment until an operator confirms.",
+			float64(status.UnconfirmedRecoveryShardCount)},
+		{"nodes", "Nodes that are not removed.", float64(len(status.Nodes))},
+		{"down_nodes", "Nodes whose heartbeats have stopped.", float64(status.DownNodeCount)},
+		{"planned_down_nodes", "Nodes that are down and in maintenance.", float64(status.PlannedDownNodeCount)},
+		{"slow_nodes", "Metadata servers that lead no shard because they are slow.", float64(status.SlowNodeCount)},
+		{"max_clock_skew_seconds", "Largest offset of a clock from the median.", float64(status.MaxClockSkewMs) / 1000},
+		{"offline_disks", "Disks that their running server cannot use.", float64(status.Capacity.OfflineDiskCount)},
+		{"lost_disks", "Disks whose fragments are rebuilt elsewhere because of an outage.", float64(status.Repair.LostDiskCount)},
+		{"draining_disks", "Disks that are being emptied for removal.", float64(status.Repair.DrainingDiskCount)},
+		{"capacity_bytes", "Capacity of the active disks.", float64(status.Capacity.TotalBytes)},
+		{"free_bytes", "Free space of the active disks.", float64(status.Capacity.FreeBytes)},
+		{"flash_capacity_bytes", "Capacity of the active flash disks.", float64(status.Capacity.FlashTotalBytes)},
+		{"flash_free_bytes", "Free space of the active flash disks.", float64(status.Capacity.FlashFreeBytes)},
+		{"max_disk_used_ratio", "Used share of the fullest active disk.", status.Capacity.MaxDiskUsedRatio},
+		{"max_metadata_disk_used_ratio", "Used share of the fullest metadata disk, with its reserve.",
+			status.ComputeMaxMetadataUsedRatio()},
+		{"queued_deletes", "Fragment deletes that no disk has acknowledged yet.", float64(status.Reclamation.QueuedDeleteCount)},
+		{"unreclaimed_bytes", "Deleted data that still takes space.", float64(status.Reclamation.UnreclaimedBytes)},
+		{"unconfirmed_fragments", "Stored fragments whose write is uncommitted, or aborted and not yet reclaimed.", float64(status.Reclamation.UnconfirmedFragmentCount)},
+		{"oldest_unconfirmed_fragment_age_seconds", "Upper bound on the age of the oldest unreclaimed aborted write on a reporting disk, except stripes attached to an upload.", status.Reclamation.OldestUnconfirmedAgeSeconds},
+	} {
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("cpstore_cluster_"+gauge.name, gauge.help, nil, nil), prometheus.GaugeValue, gauge.value)
+	}
+}
+
+// convertStripeCount returns NaN in place of a stripeCount of 0 that does not cover every shard.
+func convertStripeCount(status *admin.Status, stripeCount uint64) float64 {
+	if stripeCount == 0 && status.UncountedShardCount > 0 {
+		return math.NaN()
+	}
+	return float64(stripeCount)
+}

@@ -1,0 +1,152 @@
+package control
+
+import (
+	"sync"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// maxObservationGap is the longest interval between observations that is not taken for a pause of this process.
+const maxObservationGap = 2 * planInterval
+
+// observer holds the leader's heartbeats in memory.
+type observer struct {
+	mutex sync.Mutex
+	// graceStart is when this leader was elected or resumed. Earlier silence is not counted.
+	graceStart   time.Time
+	term         uint64
+	observedAt   time.Time
+	nodes        map[uint32]*nodeRecord
+	diskUsableAt map[uint32]time.Time
+	// syncCounts holds the highest count of each metadata server's latest store, by node ID.
+	syncCounts map[uint32]*protocol.SyncCount
+	history    history
+	clocks     clockComparison
+	load       loadTracker
+	slowness   slownessTracker
+}
+
+type nodeRecord struct {
+	heardAt time.Time
+	// heartbeat is nil between a registration and the next heartbeat.
+	heartbeat *protocol.HeartbeatRequest
+}
+
+func newObserver() *observer {
+	return &observer{
+		nodes:        map[uint32]*nodeRecord{},
+		diskUsableAt: map[uint32]time.Time{},
+		syncCounts:   map[uint32]*protocol.SyncCount{},
+		load:         newLoadTracker(time.Now()),
+		slowness:     slownessTracker{records: map[uint32]*slownessRecord{}},
+	}
+}
+
+// recordHeartbeat retains a heartbeat of a node in view, and returns the sync counts for that node to witness.
+func (o *observer) recordHeartbeat(view *clustermap.View, heartbeat *protocol.HeartbeatRequest) []*protocol.SyncCount {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	now := time.Now()
+	if previous := o.nodes[heartbeat.NodeId]; previous != nil && previous.heartbeat != nil && now.Sub(previous.heardAt) < downTimeout {
+		o.history.addProgress(previous.heartbeat, heartbeat)
+		o.load.addProgress(previous.heartbeat, heartbeat, now.Sub(previous.heardAt))
+	}
+	o.nodes[heartbeat.NodeId] = &nodeRecord{heardAt: now, heartbeat: heartbeat}
+	for _, report := range heartbeat.Disks {
+		if !report.IsOffline && view.Disk(report.DiskId).GetNodeId() == heartbeat.NodeId {
+			o.diskUsableAt[report.DiskId] = now
+		}
+	}
+	if count, known := heartbeat.SyncCount, o.syncCounts[heartbeat.NodeId]; count != nil && (count.StoreId != known.GetStoreId() || count.Count > known.GetCount()) {
+		o.syncCounts[heartbeat.NodeId] = count
+	}
+	counts := make([]*protocol.SyncCount, 0, len(o.syncCounts))
+	for _, count := range o.syncCounts {
+		counts = append(counts, count)
+	}
+	return counts
+}
+
+// recordRegistration restarts the timers of a node and its disks, and forgets the previous process's heartbeat.
+func (o *observer) recordRegistration(nodeID uint32, diskIDs []uint32) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	now := time.Now()
+	o.nodes[nodeID] = &nodeRecord{heardAt: now}
+	for _, diskID := range diskIDs {
+		o.diskUsableAt[diskID] = now
+	}
+}
+
+// observe summarizes the heartbeats. A new term, or a gap of maxObservationGap since the previous call, starts a grace period.
+func (o *observer) observe(view *clustermap.View, term uint64) *observation {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	now := time.Now()
+	if term != o.term || now.Sub(o.observedAt) > maxObservationGap {
+		o.graceStart = now
+		o.load = newLoadTracker(now)
+	}
+	o.term, o.observedAt = term, now
+	graceAge := now.Sub(o.graceStart)
+
+	o.updateClocksLocked(view, now)
+	observed := newObservation()
+	observed.clockSkewsMs = o.clocks.skewsMs
+	for _, node := range view.Nodes() {
+		state := nodeObservation{silence: graceAge}
+		if record := o.nodes[node.Id]; record != nil {
+			age := now.Sub(record.heardAt)
+			state.silence = min(age, graceAge)
+			if age < reportLifetime {
+				state.heartbeat = record.heartbeat
+			}
+		}
+		observed.nodes[node.Id] = state
+	}
+	for _, disk := range view.Disks() {
+		observed.diskOutages[disk.Id] = min(now.Sub(o.diskUsableAt[disk.Id]), graceAge)
+	}
+	observed.indexReports(view)
+	if view.Settings().GetRevision() >= protocol.Revision1 {
+		observed.load = o.load.observeLoad(view.Settings().ShardCount, now)
+		observed.slowNodeIDs = o.slowness.observeSlowNodes(view.Nodes(), observed, now)
+	}
+	return observed
+}
+
+func newObservation() *observation {
+	return &observation{nodes: map[uint32]nodeObservation{}, diskOutages: map[uint32]time.Duration{}}
+}
+
+// indexReports rebuilds the report indexes from the fresh heartbeats. Of two reports on a group, the higher term wins.
+func (o *observation) indexReports(view *clustermap.View) {
+	o.diskReports, o.groupReports, o.leaderNodeIDs = map[uint32]*protocol.DiskReport{}, map[uint32]*protocol.GroupReport{}, map[uint32]uint32{}
+	for nodeID, node := range o.nodes {
+		for _, report := range node.heartbeat.GetDisks() {
+			if view.Disk(report.DiskId).GetNodeId() == nodeID {
+				o.diskReports[report.DiskId] = report
+			}
+		}
+		for _, report := range node.heartbeat.GetGroups() {
+			if report.Term >= o.groupReports[report.GroupId].GetTerm() {
+				o.groupReports[report.GroupId], o.leaderNodeIDs[report.GroupId] = report, nodeID
+			}
+		}
+	}
+}
+
+// sampleHistory closes the present sampling interval if it has ended.
+func (o *observer) sampleHistory(observed *observation, wallTime time.Time) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.history.sample(observed, wallTime)
+}
+
+func (o *observer) listSamples() []*protocol.ActivitySample {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.history.samples
+}

@@ -1,0 +1,125 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	maxQueuedChanges = 4096
+	proposalTimeout  = 5 * time.Second
+	// registrationInterval follows an epoch that registered a node, so that nodes which start together share epochs.
+	registrationInterval = 200 * time.Millisecond
+)
+
+// change is one queued modification of the map.
+type change struct {
+	// apply runs on the proposer's goroutine. If it fails, it has left the draft unchanged.
+	apply          func(*draft) error
+	isRegistration bool
+	// epoch and err are set before done is closed.
+	epoch uint64
+	err   error
+	done  chan struct{}
+}
+
+// enqueue returns OVERLOADED if the queue is full.
+func (s *Service) enqueue(queued *change) error {
+	queued.done = make(chan struct{})
+	select {
+	case s.changes <- queued:
+		return nil
+	default:
+		return protocol.Errorf(protocol.Code_OVERLOADED, "the control leader has %d queued changes", maxQueuedChanges)
+	}
+}
+
+// commit returns an epoch at which the change is in the map. Refusals are linearizable too.
+func (s *Service) commit(ctx context.Context, queued *change) (uint64, error) {
+	if err := s.enqueue(queued); err != nil {
+		return 0, err
+	}
+	select {
+	case <-queued.done:
+		return queued.epoch, queued.err
+	case <-ctx.Done():
+	case <-s.ctx.Done():
+	}
+	return 0, protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "the request ended before its change to the cluster map was committed")
+}
+
+// runProposer commits the queued changes, as one epoch per batch and one batch at a time.
+func (s *Service) runProposer() {
+	for {
+		var batch []*change
+		select {
+		case first := <-s.changes:
+			batch = append(batch, first)
+		case <-s.ctx.Done():
+			return
+		}
+		for range len(s.changes) {
+			batch = append(batch, <-s.changes)
+		}
+		epoch, isChanged, err := s.proposeBatch(batch)
+		hasRegistration := false
+		for _, queued := range batch {
+			hasRegistration = hasRegistration || queued.isRegistration
+			if queued.epoch = epoch; err != nil {
+				// A refusal may depend on an earlier change of the batch, so it is withdrawn as well.
+				queued.err = err
+			}
+			close(queued.done)
+		}
+		if isChanged && hasRegistration {
+			_ = async.Sleep(s.ctx, registrationInterval)
+		}
+	}
+}
+
+func (s *Service) proposeBatch(batch []*change) (epoch uint64, isChanged bool, err error) {
+	ctx, cancel := context.WithTimeout(s.ctx, proposalTimeout)
+	defer cancel()
+	view, err := s.readView(ctx)
+	if err != nil {
+		return 0, false, err
+	}
+	d := newDraft(view.Delta(0))
+	d.rows = s.options.Host.DB()
+	for _, queued := range batch {
+		queued.err = queued.apply(d)
+	}
+	delta := d.computeDelta()
+	if delta == nil {
+		return view.Epoch(), false, nil
+	}
+	entry, err := encodeMap(delta)
+	if err != nil {
+		return 0, false, err
+	}
+	result, err := s.options.Host.ProposeAndWait(ctx, protocol.ControlGroupID, entry)
+	if err != nil {
+		return 0, false, err
+	}
+	if isApplied, _ := result.(bool); !isApplied {
+		return 0, false, protocol.Errorf(protocol.Code_UNAVAILABLE, "the cluster map changed after epoch %d while the request was evaluated", view.Epoch())
+	}
+	logDelta(s.options.Logger, view, delta)
+	return delta.Epoch, true, nil
+}
+
+// readView returns the map after a linearizable read.
+func (s *Service) readView(ctx context.Context) (*clustermap.View, error) {
+	if _, _, err := s.getLeaderView(); err != nil {
+		return nil, err
+	}
+	if err := s.options.Host.WaitForRead(ctx, protocol.ControlGroupID); err != nil {
+		return nil, err
+	}
+	view, _, err := s.getLeaderView()
+	return view, err
+}

@@ -1,0 +1,53 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// The replica of node 1 moves to node 4.
+func TestMoveIsFullyReplicatedOnlyIfItMerelyBalances(t *testing.T) {
+	for name, test := range map[string]struct {
+		healthyNodeIDs  []uint32
+		sourceState     protocol.State
+		silentNodeID    uint32
+		isSourceEmptied bool
+		expected        bool
+	}{
+		"target is a learner":        {healthyNodeIDs: []uint32{1, 2, 3}, expected: true},
+		"joint configuration":        {healthyNodeIDs: []uint32{1, 2, 3, 4}, expected: true},
+		"source has left":            {healthyNodeIDs: []uint32{2, 3, 4}, expected: true},
+		"another voter lags":         {healthyNodeIDs: []uint32{1, 2, 4}},
+		"source and target both lag": {healthyNodeIDs: []uint32{2, 3}},
+		"target is down":             {healthyNodeIDs: []uint32{1, 2, 3}, silentNodeID: 4},
+		"source is down":             {healthyNodeIDs: []uint32{2, 3, 4}, silentNodeID: 1},
+		"source is draining":         {healthyNodeIDs: []uint32{1, 2, 3, 4}, sourceState: stateDraining},
+		"source was emptied":         {healthyNodeIDs: []uint32{2, 3, 4}, isSourceEmptied: true},
+	} {
+		clusterMap := newTestGenesis(newTestSettings(1), "", "", "", "")
+		group := &protocol.Group{}
+		report := &protocol.GroupReport{}
+		observed := newObservation()
+		observed.groupReports = map[uint32]*protocol.GroupReport{group.Id: report}
+		for _, node := range clusterMap.Nodes {
+			replica := &protocol.Replica{Id: protocol.NewReplicaID(node.Id, node.Id), StoreId: node.StoreId}
+			group.Replicas = append(group.Replicas, replica)
+			heartbeat := &protocol.HeartbeatRequest{SyncCount: &protocol.SyncCount{StoreId: node.StoreId}}
+			observed.nodes[node.Id] = nodeObservation{heartbeat: heartbeat}
+		}
+		for _, nodeID := range test.healthyNodeIDs {
+			report.HealthyVoterIds = append(report.HealthyVoterIds, protocol.NewReplicaID(nodeID, nodeID))
+		}
+		delete(observed.nodes, test.silentNodeID)
+		group.Replicas[0].IsLeaving = true
+		clusterMap.Nodes[0].State = test.sourceState
+		if test.isSourceEmptied {
+			clusterMap.Nodes[0].StoreId++
+		}
+		require.Equal(t, test.expected, isFullyReplicated(clustermap.New(clusterMap), group, observed), name)
+	}
+}

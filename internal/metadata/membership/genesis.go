@@ -1,0 +1,184 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/metadata/control"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// A store with no record cannot tell a first boot from a wiped disk. Three rules keep any
+// interleaving of crashes and wipes from bootstrapping a group twice (journal/genesis.md):
+//
+//  1. Only the coordinator, the first initial server, forms a genesis, and only after two consecutive
+//     polls in which the same stores on all initial servers knew of no cluster. A store never forgets
+//     a cluster, so at an instant between the polls no store held a genesis.
+//  2. A store that reports no cluster to the coordinator discards the answers that it is waiting for,
+//     so a genesis that was in transit at that instant is never adopted.
+//  3. Only the stores that a genesis lists bootstrap groups from it.
+
+const (
+	peerTimeout     = time.Second
+	minPollInterval = 20 * time.Millisecond
+	maxPollInterval = 500 * time.Millisecond
+	waitLogInterval = 10 * time.Second
+)
+
+// pollUntil calls poll until it succeeds or fails, at intervals that grow with the time spent.
+func (m *Member) pollUntil(ctx context.Context, waitMessage string, poll func() (isDone bool, err error)) error {
+	startTime := time.Now()
+	waitLog := rate.Sometimes{Interval: waitLogInterval}
+	for {
+		if isDone, err := poll(); isDone || err != nil {
+			return err
+		}
+		elapsed := time.Since(startTime)
+		if elapsed > waitLogInterval {
+			waitLog.Do(func() { m.options.Logger.Warn(waitMessage, "elapsed", elapsed.Round(time.Second)) })
+		}
+		if async.Sleep(ctx, min(max(elapsed/10, minPollInterval), maxPollInterval)) != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+// discoverCluster waits until the cluster exists, forming it if this is the coordinator, and saves the record.
+func (m *Member) discoverCluster(ctx context.Context) error {
+	addresses := m.options.InitialAddresses
+	isCoordinator := len(addresses) > 0 && addresses[0] == m.options.Node.Address
+	if m.hasQuarantine {
+		return m.saveRecord(nil, nil)
+	}
+	var previousPoll genesisPoll
+	return m.pollUntil(ctx, "waiting for the initial metadata servers", func() (bool, error) {
+		reportCount := m.getUnformedReportCount()
+		poll := m.pollInitialServers(ctx, isCoordinator)
+		isStable := !slices.Contains(poll.nodes, nil) && poll.isFormed == previousPoll.isFormed &&
+			slices.EqualFunc(poll.nodes, previousPoll.nodes, (*protocol.Node).EqualVT)
+		previousPoll = poll
+		switch {
+		case poll.genesis != nil:
+			return m.adoptGenesis(poll.genesis, reportCount)
+		case m.isSuperseded() || isStable && poll.isFormed:
+			return true, m.saveRecord(nil, nil)
+		case isStable && isCoordinator && m.options.Router.View() == nil:
+			return true, m.formGenesis(poll.nodes)
+		}
+		return false, nil
+	})
+}
+
+// isSuperseded reports whether a map is known, from any source, that does not list this store.
+func (m *Member) isSuperseded() bool {
+	view := m.options.Router.View()
+	return view != nil && m.findOwnNode(view.Delta(0)) == nil
+}
+
+// genesisPoll is what the initial servers know together.
+type genesisPoll struct {
+	// nodes has one element per initial server, nil if the server did not answer.
+	nodes    []*protocol.Node
+	genesis  *protocol.ClusterMap
+	isFormed bool
+}
+
+func (m *Member) pollInitialServers(ctx context.Context, isCoordinator bool) (poll genesisPoll) {
+	responses := make([]*protocol.GetGenesisResponse, len(m.options.InitialAddresses))
+	var calls sync.WaitGroup
+	for index, address := range m.options.InitialAddresses {
+		if address == m.options.Node.Address {
+			responses[index] = &protocol.GetGenesisResponse{Node: m.describeNode(m.host.StoreID())}
+			continue
+		}
+		calls.Go(func() {
+			response := new(protocol.GetGenesisResponse)
+			if m.callPeer(ctx, address, protocol.Method_GET_GENESIS, &protocol.GetGenesisRequest{IsCoordinator: isCoordinator}, response) {
+				responses[index] = response
+			}
+		})
+	}
+	calls.Wait()
+	for _, response := range responses {
+		poll.nodes = append(poll.nodes, response.GetNode())
+		poll.isFormed = poll.isFormed || response.GetIsClusterFormed()
+		if response.GetGenesis() != nil {
+			poll.genesis = response.Genesis
+		}
+	}
+	return poll
+}
+
+// callPeer reports whether the peer answered in time.
+func (m *Member) callPeer(ctx context.Context, address string, method protocol.Method, request, response rpc.Message) bool {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	payload, err := m.options.Router.Pool().Call(ctx, address, rpc.Request{Method: method, Message: request, Response: response})
+	payload.Release()
+	if code := protocol.GetCode(err); code == protocol.Code_UNAUTHENTICATED || code == protocol.Code_PERMISSION_DENIED {
+		m.refusalLog.Do(func() { m.options.Logger.Warn("a peer refused this node", "address", address, "error", err) })
+	}
+	return err == nil
+}
+
+func (m *Member) getUnformedReportCount() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.unformedReportCount
+}
+
+// adoptGenesis saves a genesis, unless the store has reported no cluster since it asked, when the count was reportCount.
+func (m *Member) adoptGenesis(genesis *protocol.ClusterMap, reportCount uint64) (isAdopted bool, err error) {
+	m.mutex.Lock()
+	m.isAdopting = m.unformedReportCount == reportCount
+	m.mutex.Unlock()
+	if !m.isAdopting {
+		return false, nil
+	}
+	return true, m.saveRecord(genesis, nil)
+}
+
+func (m *Member) formGenesis(nodes []*protocol.Node) error {
+	if err := m.options.Settings.Validate(); err != nil {
+		return fmt.Errorf("form the cluster: %w", err)
+	}
+	m.options.Logger.Info("forming a new cluster", "metadata_server_count", len(nodes), "shard_count", m.options.Settings.ShardCount)
+	return m.saveRecord(control.NewGenesis(m.options.Settings, nodes, m.options.AdminKey), nil)
+}
+
+// bootstrapGroups creates this store's replicas of the genesis. It is idempotent.
+func (m *Member) bootstrapGroups(genesis *protocol.ClusterMap) error {
+	var replicas []multiraft.InitialReplica
+	for _, group := range genesis.Groups {
+		if replica := findReplica(group, m.self); replica != nil {
+			replicas = append(replicas, multiraft.InitialReplica{GroupID: group.Id, ReplicaID: replica.Id, VoterIDs: listVoterIDs(group)})
+		}
+	}
+	return m.host.BootstrapGroups(replicas)
+}
+
+func (m *Member) handleGetGenesis(_ context.Context, _ *rpc.Call, request *protocol.GetGenesisRequest) (rpc.Message, error) {
+	view := m.options.Router.View()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.host == nil {
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "the metadata store is closed")
+	}
+	response := &protocol.GetGenesisResponse{
+		Node:            m.describeNode(m.host.StoreID()),
+		Genesis:         m.record.GetGenesis(),
+		IsClusterFormed: m.record != nil || m.isAdopting || m.hasQuarantine || view != nil,
+	}
+	if request.IsCoordinator && !response.IsClusterFormed {
+		m.unformedReportCount++
+	}
+	return response, nil
+}

@@ -1,0 +1,175 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	balanceInterval = 250 * time.Millisecond
+	// stablePeriod is how long a preferred leader must be healthy before it gets the leadership,
+	// so that a flapping or stopping server does not.
+	stablePeriod = 3 * time.Second
+	// maxTransfersPerInterval bounds the groups that pause for a transfer at one time.
+	maxTransfersPerInterval = 8
+)
+
+// Run keeps the replicas of the started host in step with the map, until ctx ends or the store fails.
+func (m *Member) Run(ctx context.Context) error {
+	var registration sync.WaitGroup
+	defer registration.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	registration.Go(func() { m.updateRegistration(ctx) })
+	stopDiscovery := m.startAddressDiscovery(ctx)
+	defer stopDiscovery()
+
+	changed, unsubscribe := m.options.Router.Subscribe()
+	defer unsubscribe()
+	ticker := time.NewTicker(balanceInterval)
+	defer ticker.Stop()
+	for _, group := range m.options.Router.View().Groups() {
+		if group.PreferredLeaderNodeId == m.self.Id {
+			m.host.Campaign(group.Id)
+		}
+	}
+	var appliedEpoch uint64
+	healthyTimes := map[uint32]time.Time{}
+	for {
+		view := m.options.Router.View()
+		if view.Epoch() > appliedEpoch {
+			if err := m.applyMap(view); err != nil {
+				return errors.Join(err, m.host.Err())
+			}
+			appliedEpoch = view.Epoch()
+		}
+		select {
+		case <-changed:
+		case <-ticker.C:
+			healthyTimes = m.balanceLeaders(view, healthyTimes)
+		case <-m.host.Done():
+			return m.host.Err()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// updateRegistration announces the server's present address and failure domains. The replicas do not wait for it.
+func (m *Member) updateRegistration(ctx context.Context) {
+	if _, err := m.options.Agent.Register(ctx, m.describeNode(m.self.StoreId), nil); err != nil && ctx.Err() == nil {
+		m.options.Logger.Error("the control group refused this server's configuration", "error", err)
+	}
+}
+
+// applyMap creates and removes replicas as view assigns them, and sets each group's desired voters.
+//
+// A map must not remove a replica that a newer map created. So the map is saved first, and admitStore
+// installs the saved one: no later view, in any process, is older. The server then also knows its
+// newest buckets and keys after a power loss, without the control group.
+func (m *Member) applyMap(view *clustermap.View) error {
+	if err := m.checkStoreIsCurrent(view); err != nil {
+		return err
+	}
+	if m.record.Map.Epoch < view.Epoch() {
+		if err := m.saveRecord(m.record.Genesis, view.Delta(0)); err != nil {
+			return err
+		}
+	}
+	for _, group := range view.Groups() {
+		status, _ := m.host.GetStatus(group.Id)
+		replicaID := findReplica(group, m.self).GetId()
+		if replicaID != status.ReplicaID {
+			if err := m.replaceReplica(group.Id, replicaID); err != nil {
+				return fmt.Errorf("change the replica of group %d from %#x to %#x: %w", group.Id, status.ReplicaID, replicaID, err)
+			}
+		}
+		if replicaID != 0 {
+			m.host.SetMembership(group.Id, group.Epoch, listVoterIDs(group))
+		}
+	}
+	return nil
+}
+
+// replaceReplica removes the group's local replica, if any, and creates replicaID unless that is 0.
+func (m *Member) replaceReplica(groupID uint32, replicaID uint64) error {
+	m.options.Logger.Debug("changing a replica", "group_id", groupID, "replica_id", replicaID)
+	if err := m.host.RemoveGroup(groupID); err != nil || replicaID == 0 {
+		return err
+	}
+	return m.host.JoinGroup(groupID, replicaID)
+}
+
+// balanceLeaders transfers leaderships to preferred leaders. healthyTimes holds, for each led group whose
+// preferred leader is another healthy voter, since when that has been so; it returns the updated map.
+func (m *Member) balanceLeaders(view *clustermap.View, healthyTimes map[uint32]time.Time) map[uint32]time.Time {
+	updatedTimes, transferCount := map[uint32]time.Time{}, 0
+	for _, status := range m.host.ListGroups() {
+		nodeID := view.Group(status.GroupID).GetPreferredLeaderNodeId()
+		if !status.IsLeader || nodeID == m.self.Id || !hasHealthyVoter(view.Group(status.GroupID), status, nodeID) {
+			continue
+		}
+		healthyTime, wasHealthy := healthyTimes[status.GroupID]
+		// A slow server sees its peers flap, so it might never find one stable.
+		isDue := time.Since(healthyTime) >= stablePeriod || view.Node(m.self.Id).GetIsSlow()
+		switch {
+		case !wasHealthy:
+			updatedTimes[status.GroupID] = time.Now()
+		case !isDue || transferCount == maxTransfersPerInterval:
+			updatedTimes[status.GroupID] = healthyTime
+		default:
+			m.host.TransferLeadership(status.GroupID, nodeID)
+			transferCount++
+		}
+	}
+	return updatedTimes
+}
+
+func hasHealthyVoter(group *protocol.Group, status multiraft.GroupStatus, nodeID uint32) bool {
+	return slices.ContainsFunc(group.GetReplicas(), func(replica *protocol.Replica) bool {
+		return replica.NodeID() == nodeID && !replica.IsLeaving && slices.Contains(status.HealthyVoterIDs, replica.Id)
+	})
+}
+
+// HasReadyReplicas reports whether each replica that the map assigns to the store is a voter that knows
+// a leader, unless it is leaving or moves here for balance. It may be called from any goroutine once Join has returned.
+func (m *Member) HasReadyReplicas() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	view := m.options.Router.View()
+	return m.host != nil && !slices.ContainsFunc(view.Groups(), func(group *protocol.Group) bool {
+		replica := findReplica(group, m.self)
+		if replica == nil || replica.IsLeaving || replica == view.FindBalanceTarget(group) {
+			return false
+		}
+		status, _ := m.host.GetStatus(group.Id)
+		return status.LeaderNodeID == 0 || !slices.Contains(status.VoterIDs, replica.Id)
+	})
+}
+
+// findReplica returns the group's replica on node's present store, or nil.
+func findReplica(group *protocol.Group, node *protocol.Node) *protocol.Replica {
+	for _, replica := range group.Replicas {
+		if replica.NodeID() == node.Id && replica.StoreId == node.StoreId {
+			return replica
+		}
+	}
+	return nil
+}
+
+func listVoterIDs(group *protocol.Group) (voterIDs []uint64) {
+	for _, replica := range group.Replicas {
+		if !replica.IsLeaving {
+			voterIDs = append(voterIDs, replica.Id)
+		}
+	}
+	return voterIDs
+}

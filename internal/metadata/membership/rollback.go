@@ -1,0 +1,162 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// coVoterGracePeriod is how long the check requires every co-voter before it accepts a majority
+// of all nodes. Co-voters witness each Raft message, other nodes only a count per heartbeat.
+const coVoterGracePeriod = 2 * time.Second
+
+// witnessAnswer is one node's answer about this store.
+type witnessAnswer struct {
+	// storeID is the answering metadata server's own store; 0 for a storage server.
+	storeID        uint64
+	witnessedCount uint64
+}
+
+// checkForRollback waits until enough nodes have said that they saw no sync count above the store's.
+// The local map is as old as the disk, so each poll also fetches the witnesses' newer maps,
+// and the newest one decides whose answers are required.
+func (m *Member) checkForRollback(ctx context.Context) error {
+	syncCount, startTime := m.host.SyncCount(), time.Now()
+	answers := map[uint32]witnessAnswer{}
+	silenceLog := rate.Sometimes{Interval: waitLogInterval}
+	return m.pollUntil(ctx, "waiting for witnesses of the metadata store", func() (bool, error) {
+		m.collectAnswers(ctx, answers)
+		for nodeID, answer := range answers {
+			if answer.witnessedCount > syncCount {
+				return false, fmt.Errorf("%w: it was rolled back to sync count %d, and node %d witnessed %d",
+					errUnusableStore, syncCount, nodeID, answer.witnessedCount)
+			}
+		}
+		view := m.options.Router.View()
+		if err := m.checkStoreIsCurrent(view); err != nil {
+			return false, err
+		}
+		silentNames := listSilentNames(view, m.self, answers)
+		// This node and those that answered must be a majority of it and its witnesses.
+		hasQuorum := 2*len(silentNames) < len(listWitnesses(view, m.self))+1
+		if !hasQuorum && time.Since(startTime) > waitLogInterval {
+			silenceLog.Do(func() { m.logSilentWitnesses(view, silentNames) })
+		}
+		return hasAllCoVoters(view, m.self, answers) || (time.Since(startTime) >= coVoterGracePeriod && hasQuorum), nil
+	})
+}
+
+func (m *Member) logSilentWitnesses(view *clustermap.View, silentNames []string) {
+	message := "half or more of the metadata and storage servers do not answer; start them"
+	if view.Group(protocol.ControlGroupID).HasUnconfirmedRecovery() {
+		message += ", or repeat 'cpstore recover' with --retired NAME for each that no longer exists"
+	}
+	m.options.Logger.Warn(message, "silent_nodes", silentNames)
+}
+
+// checkStoreIsCurrent fails if the server has since registered another store. view must be no older than m.self.
+func (m *Member) checkStoreIsCurrent(view *clustermap.View) error {
+	if storeID := view.Node(m.self.Id).GetStoreId(); storeID != m.self.StoreId {
+		return fmt.Errorf("%w: store %016x has replaced it in the map at epoch %d", errUnusableStore, storeID, view.Epoch())
+	}
+	return nil
+}
+
+// collectAnswers asks each witness that has not yet answered.
+func (m *Member) collectAnswers(ctx context.Context, answers map[uint32]witnessAnswer) {
+	view := m.options.Router.View()
+	witnesses := slices.DeleteFunc(listWitnesses(view, m.self), func(node *protocol.Node) bool {
+		_, hasAnswered := answers[node.Id]
+		return hasAnswered
+	})
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, node := range witnesses {
+		calls.Go(func() {
+			if answer, hasAnswered := m.queryWitness(ctx, view, node); hasAnswered {
+				mutex.Lock()
+				defer mutex.Unlock()
+				answers[node.Id] = answer
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func (m *Member) queryWitness(ctx context.Context, view *clustermap.View, node *protocol.Node) (witnessAnswer, bool) {
+	var peer protocol.GetGenesisResponse
+	address := m.options.Router.GetAddress(node)
+	if node.Role == protocol.Role_ROLE_METADATA {
+		hasAnswered := m.callPeer(ctx, address, protocol.Method_GET_GENESIS, &protocol.GetGenesisRequest{}, &peer)
+		if !hasAnswered {
+			return witnessAnswer{}, false
+		}
+	}
+	var response protocol.GetWitnessResponse
+	request := &protocol.GetWitnessRequest{StoreId: m.host.StoreID(), KnownEpoch: view.Epoch()}
+	if !m.callPeer(ctx, address, protocol.Method_GET_WITNESS, request, &response) {
+		return witnessAnswer{}, false
+	}
+	if response.Changes != nil {
+		m.options.Router.Install(response.Changes)
+	}
+	answer := witnessAnswer{storeID: peer.GetNode().GetStoreId(), witnessedCount: response.Count}
+	return answer, isAnswerFrom(view, node, response.NodeName)
+}
+
+// isAnswerFrom reports whether node itself answered at its address, so that no witness is counted twice.
+// A witness of revision 0 gives no name, and counts only if no other node has its address.
+func isAnswerFrom(view *clustermap.View, node *protocol.Node, answeringName string) bool {
+	if answeringName != "" {
+		return answeringName == node.Name
+	}
+	return !slices.ContainsFunc(listWitnesses(view, node), func(other *protocol.Node) bool {
+		return other.Address == node.Address
+	})
+}
+
+// listWitnesses returns the other nodes that keep sync counts.
+func listWitnesses(view *clustermap.View, self *protocol.Node) []*protocol.Node {
+	return slices.DeleteFunc(slices.Clone(view.Nodes()), func(node *protocol.Node) bool {
+		isAbsent := node.State == protocol.State_STATE_REMOVED || node.IsRetired
+		return node.Id == self.Id || node.Role == protocol.Role_ROLE_GATEWAY || isAbsent
+	})
+}
+
+// hasAllCoVoters reports whether the store has co-voters, and each has answered from the very store that
+// hosts its replica. A co-voter that was emptied has forgotten what it witnessed.
+func hasAllCoVoters(view *clustermap.View, self *protocol.Node, answers map[uint32]witnessAnswer) bool {
+	hasCoVoter := false
+	for _, group := range view.Groups() {
+		if findReplica(group, self) == nil {
+			continue
+		}
+		for _, replica := range group.Replicas {
+			if replica.NodeID() == self.Id {
+				continue
+			}
+			if answers[replica.NodeID()].storeID != replica.StoreId {
+				return false
+			}
+			hasCoVoter = true
+		}
+	}
+	return hasCoVoter
+}
+
+// listSilentNames returns the witnesses that have not answered.
+func listSilentNames(view *clustermap.View, self *protocol.Node, answers map[uint32]witnessAnswer) (names []string) {
+	for _, node := range listWitnesses(view, self) {
+		if _, hasAnswered := answers[node.Id]; !hasAnswered {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,161 @@
+package membership
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// The layout and the record's encoding are specified in docs/formats/membership.md.
+const (
+	storeDirectoryName      = "store"
+	quarantineDirectoryName = "quarantine"
+	raftDirectoryName       = "raft"
+	recordFileName          = "membership"
+	recordFormatVersion     = 1
+)
+
+func (m *Member) joinPath(names ...string) string {
+	return m.options.FS.PathJoin(append([]string{m.options.Directory}, names...)...)
+}
+
+func (m *Member) hasDirectory(name string) (bool, error) {
+	_, err := m.options.FS.Stat(m.joinPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// openStore opens the store, or creates one.
+func (m *Member) openStore() error {
+	hasStore, storeErr := m.hasDirectory(storeDirectoryName)
+	hasQuarantine, quarantineErr := m.hasDirectory(quarantineDirectoryName)
+	raftDirectory := m.joinPath(storeDirectoryName, raftDirectoryName)
+	if err := errors.Join(storeErr, quarantineErr, filesystem.CreateDirectory(m.options.FS, raftDirectory)); err != nil {
+		return err
+	}
+	record, err := readRecord(m.options.FS, m.joinPath(storeDirectoryName))
+	if err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	m.isStoreNew, m.hasQuarantine, m.record = !hasStore, hasQuarantine, record
+	m.mutex.Unlock()
+
+	host, err := m.options.OpenHost(raftDirectory, m.getGenesis)
+	if err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	m.host = host
+	m.mutex.Unlock()
+	switch {
+	case record == nil && len(host.ListGroups()) > 0:
+		return fmt.Errorf("%w: it has replicas but no %s file", errUnusableStore, recordFileName)
+	case record != nil && record.StoreId != host.StoreID():
+		return fmt.Errorf("%w: its %s file names store %016x, but its Raft log names %016x",
+			errUnusableStore, recordFileName, record.StoreId, host.StoreID())
+	}
+	return nil
+}
+
+func (m *Member) getGenesis() *protocol.ClusterMap {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.record.GetGenesis()
+}
+
+func (m *Member) closeHost() error {
+	m.mutex.Lock()
+	host := m.host
+	m.host = nil
+	m.mutex.Unlock()
+	if host == nil {
+		return nil
+	}
+	return host.Close()
+}
+
+// quarantineStore moves the store aside, in place of an earlier quarantined one.
+func (m *Member) quarantineStore(cause error) error {
+	quarantineDirectory := m.joinPath(quarantineDirectoryName)
+	// The close error of an unusable store is only logged: it must not prevent the replacement.
+	m.options.Logger.Error("quarantining the metadata store", "directory", quarantineDirectory, "error", errors.Join(cause, m.closeHost()))
+	if err := m.options.FS.RemoveAll(quarantineDirectory); err != nil {
+		return err
+	}
+	if err := m.options.FS.Rename(m.joinPath(storeDirectoryName), quarantineDirectory); err != nil {
+		return err
+	}
+	return filesystem.SyncDirectory(m.options.FS, m.options.Directory)
+}
+
+func (m *Member) replaceStore(cause error) error {
+	if err := m.quarantineStore(cause); err != nil {
+		return fmt.Errorf("quarantine the metadata store: %w", err)
+	}
+	return m.openStore()
+}
+
+// readRecord returns nil if the store has no record.
+func readRecord(fileSystem vfs.FS, storePath string) (*protocol.MembershipRecord, error) {
+	contents, err := filesystem.ReadFile(fileSystem, fileSystem.PathJoin(storePath, recordFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return decodeRecord(contents)
+}
+
+// saveRecord makes the record durable, and only then visible to peers.
+func (m *Member) saveRecord(genesis, clusterMap *protocol.ClusterMap) error {
+	record := &protocol.MembershipRecord{StoreId: m.host.StoreID(), Genesis: genesis, Map: clusterMap}
+	if err := writeRecord(m.options.FS, m.joinPath(storeDirectoryName), record); err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.record = record
+	return nil
+}
+
+func writeRecord(fileSystem vfs.FS, storePath string, record *protocol.MembershipRecord) error {
+	contents, err := encodeRecord(record)
+	if err == nil {
+		err = filesystem.ReplaceFile(fileSystem, fileSystem.PathJoin(storePath, recordFileName), contents)
+	}
+	if err != nil {
+		return fmt.Errorf("save the %s file: %w", recordFileName, err)
+	}
+	return nil
+}
+
+func encodeRecord(record *protocol.MembershipRecord) ([]byte, error) {
+	message, err := record.MarshalVT()
+	contents := append([]byte{recordFormatVersion}, message...)
+	return binary.BigEndian.AppendUint32(contents, crc32.ChecksumIEEE(contents)), err
+}
+
+func decodeRecord(contents []byte) (*protocol.MembershipRecord, error) {
+	checksumOffset := len(contents) - crc32.Size
+	if checksumOffset < 1 || crc32.ChecksumIEEE(contents[:checksumOffset]) != binary.BigEndian.Uint32(contents[checksumOffset:]) {
+		return nil, fmt.Errorf("%w: its %s file fails its checksum", errUnusableStore, recordFileName)
+	}
+	if contents[0] != recordFormatVersion {
+		return nil, fmt.Errorf("the %s file has format version %d, expected %d", recordFileName, contents[0], recordFormatVersion)
+	}
+	record := new(protocol.MembershipRecord)
+	if err := record.UnmarshalVT(contents[1:checksumOffset]); err != nil {
+		return nil, fmt.Errorf("%w: its %s file is malformed: %w", errUnusableStore, recordFileName, err)
+	}
+	return record, nil
+}

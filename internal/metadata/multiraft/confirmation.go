@@ -1,0 +1,204 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// A round asks each peer once whether this host still leads the groups that have
+// pending reads. It gives the guarantee of Raft's ReadIndex: a quorum had not
+// entered a higher term at some moment after the reads arrived.
+type round struct {
+	id           uint64
+	batches      []readBatch
+	pendingCount int
+	// startTime is zero once the round has had a response.
+	startTime time.Time
+}
+
+type confirmationState struct {
+	// A round is identified by the host's incarnation and its ID.
+	lastRoundID uint64
+	rounds      map[uint64]*round
+	// isAwaitingResponse holds back the next round until the last one gets a response, a tick passes, or
+	// readTracker.overlapNanoseconds have passed since lastStartTime.
+	isAwaitingResponse bool
+	lastStartTime      time.Time
+	requests           map[uint32]*confirmRequest
+}
+
+type confirmRequest struct{ batch []byte }
+
+func (c *confirmationState) initialize() {
+	c.rounds, c.requests = map[uint64]*round{}, map[uint32]*confirmRequest{}
+}
+
+// isConfirmed reports whether a quorum, the leader included, has confirmed the term of batch.
+func (batch *readBatch) isConfirmed() bool {
+	return batch.view.configuration.hasQuorum(func(replicaID uint64) bool {
+		return replicaID == batch.group.ReplicaID || slices.Contains(batch.confirmedBy, replicaID)
+	})
+}
+
+// startRound sends a round for all queued reads, unless one is awaited. A read
+// never joins a round that was already sent. The caller holds the mutex.
+func (r *readTracker) startRound() {
+	c := &r.confirmation
+	overlapDelay := time.Duration(r.overlapNanoseconds.Load())
+	isHeld := c.isAwaitingResponse && ((overlapDelay == 0) || (time.Since(c.lastStartTime) < overlapDelay))
+	if isHeld || (len(r.queuedGroups) == 0) {
+		return
+	}
+	c.lastRoundID++
+	started := &round{id: c.lastRoundID, batches: make([]readBatch, len(r.queuedGroups)), pendingCount: len(r.queuedGroups)}
+	tick := r.host.tickCount.Load()
+	for slot, g := range r.queuedGroups {
+		started.batches[slot] = newReadBatch(g, tick)
+		started.batches[slot].callbacks = slices.Concat(g.reads.queuedRowReads, g.reads.queued)
+		started.batches[slot].rowReadCount = len(g.reads.queuedRowReads)
+		g.reads.queuedRowReads = resetSlice(g.reads.queuedRowReads)
+		g.reads.queued = nil
+		r.settleBatch(started, &started.batches[slot])
+	}
+	r.queuedGroups = resetSlice(r.queuedGroups)
+	if started.pendingCount > 0 {
+		c.rounds[started.id], c.isAwaitingResponse = started, true
+		started.startTime = time.Now()
+		c.lastStartTime = started.startTime
+		r.sendRound(started)
+	}
+}
+
+// settleBatch removes batch from its round if its leadership is confirmed or lost.
+func (r *readTracker) settleBatch(round *round, batch *readBatch) {
+	switch view := batch.group.view.Load(); {
+	case !batch.view.isElected || !view.isElected || view.term != batch.view.term:
+		r.redirectLocked(batch)
+	case batch.isConfirmed() && batch.group.announcedTerm.Load() == view.term:
+		r.awaitApplyLocked(batch)
+	case r.host.tickCount.Load()-batch.tick > requestTimeoutTicks:
+		r.completeLocked(batch, errReadTimeout)
+	default:
+		return
+	}
+	if round.pendingCount--; round.pendingCount == 0 {
+		delete(r.confirmation.rounds, round.id)
+	}
+}
+
+func (r *readTracker) sendRound(round *round) {
+	h, requests := r.host, r.confirmation.requests
+	for slot := range round.batches {
+		batch := &round.batches[slot]
+		if batch.callbacks == nil {
+			continue
+		}
+		for _, replicaID := range batch.view.configuration.replicaIDs {
+			nodeID := getNodeID(replicaID)
+			if nodeID == getNodeID(batch.group.ReplicaID) || !batch.view.configuration.isVoter(replicaID) {
+				continue
+			}
+			request := requests[nodeID]
+			if request == nil {
+				request = &confirmRequest{}
+				requests[nodeID] = request
+			}
+			if len(request.batch) == 0 {
+				request.batch = codec.AppendUints(startBatch(request.batch), round.id)
+			}
+			request.batch = codec.AppendUints(request.batch, uint64(slot), uint64(batch.group.GroupID), uint64(uint32(replicaID)), batch.view.term)
+		}
+	}
+	for nodeID, request := range requests {
+		if len(request.batch) > 0 {
+			h.options.Transport.Send(nodeID, h.finishBatch(request.batch, nodeID, kindConfirmRequest, 0))
+			request.batch = request.batch[:0]
+		}
+	}
+	h.metrics.readRounds.Inc()
+}
+
+// answerConfirmRequest confirms each named replica that is here and has not entered a
+// higher term. The event loop publishes a term before it votes in it.
+func (h *Host) answerConfirmRequest(header batchHeader, body []byte) error {
+	decoder := codec.Decoder{Remaining: body}
+	response := codec.AppendUints(startBatch(make([]byte, 0, 2*batchHeaderBytes+len(body))), header.incarnation, decoder.ReadUint())
+	groups, nodeID := *h.groups.Load(), h.nodeID.Load()
+	for decoder.HasMore() {
+		slot, groupID, sequence, term := decoder.ReadUint(), decoder.ReadUint32(), decoder.ReadUint32(), decoder.ReadUint()
+		if g := groups[groupID]; g != nil && g.ReplicaID == protocol.NewReplicaID(nodeID, sequence) && g.view.Load().term <= term {
+			response = codec.AppendUints(response, slot, uint64(sequence))
+		}
+	}
+	if decoder.Err != nil {
+		return newBatchError("confirmation request: %v", decoder.Err)
+	}
+	h.options.Transport.Send(header.nodeID, h.finishBatch(response, header.nodeID, kindConfirmResponse, 0))
+	return nil
+}
+
+func (r *readTracker) receiveResponse(nodeID uint32, body []byte) error {
+	decoder := codec.Decoder{Remaining: body}
+	incarnation, roundID := decoder.ReadUint(), decoder.ReadUint()
+	r.mutex.Lock()
+	if round := r.confirmation.rounds[roundID]; round != nil && incarnation == r.host.incarnation {
+		if !round.startTime.IsZero() {
+			r.host.metrics.roundSeconds.Observe(time.Since(round.startTime).Seconds())
+			r.latency.recordSample(round.startTime, r.host.tickCount.Load())
+			round.startTime = time.Time{}
+		}
+		for decoder.HasMore() {
+			slot, replicaID := decoder.ReadUint(), protocol.NewReplicaID(nodeID, decoder.ReadUint32())
+			if decoder.Err != nil || slot >= uint64(len(round.batches)) {
+				decoder.Fail()
+			} else if batch := &round.batches[slot]; batch.callbacks != nil && !slices.Contains(batch.confirmedBy, replicaID) {
+				batch.confirmedBy = append(batch.confirmedBy, replicaID)
+				r.settleBatch(round, batch)
+			}
+		}
+		if roundID == r.confirmation.lastRoundID {
+			r.confirmation.isAwaitingResponse = false
+		}
+		r.startRound()
+	}
+	r.unlockAndDeliver(true)
+	if decoder.Err != nil {
+		return newBatchError("confirmation response: %v", decoder.Err)
+	}
+	return nil
+}
+
+func (r *readTracker) settleRound(round *round) {
+	for slot := range round.batches {
+		if batch := &round.batches[slot]; batch.callbacks != nil {
+			r.settleBatch(round, batch)
+		}
+	}
+}
+
+// settleRounds releases the reads that waited only for OnLeaderChange.
+func (r *readTracker) settleRounds() {
+	r.mutex.Lock()
+	for _, round := range r.confirmation.rounds {
+		r.settleRound(round)
+	}
+	r.confirmation.isAwaitingResponse = false
+	r.startRound()
+	r.unlockAndDeliver(false)
+}
+
+// retryRounds fails the reads that lost their leader, and resends the rounds that
+// may have been lost, at doubling intervals. The caller holds the mutex.
+func (r *readTracker) retryRounds(tickCount int64) {
+	for _, round := range r.confirmation.rounds {
+		r.settleRound(round)
+		if age := tickCount - round.batches[0].tick; round.pendingCount > 0 && age >= 2 && age&(age-1) == 0 {
+			r.sendRound(round)
+		}
+	}
+	r.confirmation.isAwaitingResponse = false
+	r.startRound()
+}

@@ -1,0 +1,230 @@
+package multiraft
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+)
+
+const (
+	// responseTimeoutTicks without a response make a replica unhealthy.
+	responseTimeoutTicks = 3 * ticksPerRaftTick
+	// handOverGraceTicks is how long a host refuses leadership after HandOverAll.
+	handOverGraceTicks = 100
+	// transferPauseTicks follow a failed transfer, during which proposals were refused.
+	transferPauseTicks = 20
+)
+
+// leadership is the event loop's state of one term as leader.
+type leadership struct {
+	term uint64
+	// firstIndex is the term's empty entry; isEstablished is set once it is applied.
+	firstIndex    uint64
+	isEstablished bool
+
+	responseTicks     map[uint64]int64
+	sendsEmptyAppends bool
+	// tickedIndex and announcedIndex are the dispatched index at the last tick and at the last heartbeat.
+	tickedIndex, announcedIndex uint64
+	noQuorumTicks               int
+	// progressTick is the last tick at which the dispatched index had advanced.
+	progressTick int64
+	// appendCommitIndex is the commit index that appends have carried since appendCommitTime.
+	appendCommitIndex uint64
+	appendCommitTime  time.Time
+
+	// A replica has caught up if it has caughtUpIndex, which was committed one or two Raft ticks ago.
+	caughtUpIndex, nextCaughtUpIndex uint64
+	healthyVoterIDs                  []uint64
+
+	// snapshotBytes holds what has been sent of the last snapshot for each replica.
+	snapshotBytes map[uint64]*atomic.Int64
+
+	isChangingConfiguration bool
+	isTransferring          bool
+	transferTick            int64 // when the last transfer began
+}
+
+func (l *eventLoop) startLeadership(g *group, term uint64) {
+	firstIndex := g.log.GetLastIndex()
+	for ; ; firstIndex-- {
+		if previousTerm, err := g.log.Term(firstIndex - 1); err != nil || previousTerm != term {
+			break
+		}
+	}
+	g.leadership = &leadership{
+		term: term, firstIndex: firstIndex, caughtUpIndex: firstIndex, nextCaughtUpIndex: firstIndex,
+		responseTicks: map[uint64]int64{}, snapshotBytes: map[uint64]*atomic.Int64{}, transferTick: neverTick,
+	}
+	g.readIndex.Store(firstIndex)
+	l.host.metrics.elections.Inc()
+}
+
+func (l *eventLoop) tickLeader(g *group, havePeersChanged bool) {
+	leader := g.leadership
+	if l.hasLiveQuorum(g) {
+		leader.noQuorumTicks = 0
+	} else if leader.noQuorumTicks++; leader.noQuorumTicks > quorumTimeoutTicks {
+		// The first check clears the followers' activity, so the second one steps down.
+		l.stepLocal(g, raftpb.MsgCheckQuorum)
+		l.stepLocal(g, raftpb.MsgCheckQuorum)
+		return
+	}
+	// A group that stopped advancing gets a heartbeat now: it announces the commit
+	// index, and its responses reveal lost appends.
+	needsAnnouncement := leader.announcedIndex < g.dispatchedIndex && !g.mayFollowersLag()
+	needsHeartbeat := g.dispatchedIndex == leader.tickedIndex && (needsAnnouncement || g.dispatchedIndex < g.log.GetLastIndex())
+	if g.dispatchedIndex > leader.tickedIndex {
+		leader.progressTick = l.tickCount
+	}
+	leader.tickedIndex = g.dispatchedIndex
+	if havePeersChanged {
+		for _, replicaID := range g.configuration.replicaIDs {
+			if p := l.peers[getNodeID(replicaID)]; p != nil && p.hasChanged {
+				g.node.ReportUnreachable(replicaID)
+				needsHeartbeat = true
+			}
+		}
+	}
+	if needsHeartbeat {
+		l.stepLocal(g, raftpb.MsgBeat)
+	}
+	isRaftTick := l.tickCount%ticksPerRaftTick == 0
+	if needsHeartbeat || isRaftTick {
+		leader.announcedIndex = g.dispatchedIndex
+	}
+	if leader.isTransferring && l.tickCount-leader.transferTick > transferTimeoutTicks {
+		leader.isTransferring = false
+		g.node.TransferLeader(g.ReplicaID) // A transfer to the leader itself aborts the pending one.
+	}
+	if isRaftTick {
+		leader.caughtUpIndex, leader.nextCaughtUpIndex = leader.nextCaughtUpIndex, max(g.dispatchedIndex, leader.firstIndex)
+	}
+	if (isRaftTick || havePeersChanged || needsHeartbeat) && l.updateHealth(g) {
+		l.publishView(g)
+	}
+	if l.refusesLeadership() {
+		l.transferLeadership(g, g.configuration.isVoter)
+	}
+	l.advanceMembership(g)
+	l.proposeComparison(g)
+}
+
+func (l *eventLoop) isReplicaResponsive(g *group, replicaID uint64) bool {
+	responseTick, hasResponded := g.leadership.responseTicks[replicaID]
+	return hasResponded && l.tickCount-responseTick <= responseTimeoutTicks && l.isReplicaLive(g, replicaID)
+}
+
+// listHealthyReplicas returns the leader and the replicas that respond and have caught up.
+func (l *eventLoop) listHealthyReplicas(g *group) (replicaIDs []uint64) {
+	g.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if replicaID == g.ReplicaID || l.isReplicaResponsive(g, replicaID) && progress.Match >= g.leadership.caughtUpIndex {
+			replicaIDs = append(replicaIDs, replicaID)
+		}
+	})
+	return replicaIDs
+}
+
+// updateHealth recomputes the healthy voters and reports whether they changed.
+func (l *eventLoop) updateHealth(g *group) bool {
+	previous := g.leadership.healthyVoterIDs
+	g.leadership.healthyVoterIDs = slices.DeleteFunc(l.listHealthyReplicas(g), func(replicaID uint64) bool { return !g.configuration.isVoter(replicaID) })
+	return !slices.Equal(previous, g.leadership.healthyVoterIDs)
+}
+
+func (l *eventLoop) isLogHung() bool {
+	return l.isWriting && (l.tickCount-l.writeStartTick > diskTimeoutTicks)
+}
+
+// refusesLeadership reports whether the log's disk hangs or HandOverAll is in effect.
+func (l *eventLoop) refusesLeadership() bool {
+	return l.isLogHung() || (l.tickCount < l.handOverEndTick)
+}
+
+// hasVotingQuorum reports whether a quorum is expected to sync its votes. Without one, a transfer would depose
+// a leader that can still serve reads, and elect no other.
+func (l *eventLoop) hasVotingQuorum(g *group) bool {
+	return g.configuration.hasQuorum(func(replicaID uint64) bool {
+		if replicaID == g.ReplicaID {
+			return !l.isLogHung()
+		}
+		return l.isReplicaLive(g, replicaID) && !l.peers[getNodeID(replicaID)].contact.refusesLeadership
+	})
+}
+
+// listSuccessors returns the healthy, eligible voters whose hosts accept leadership, if one of them can be elected.
+func (l *eventLoop) listSuccessors(g *group, isEligible func(replicaID uint64) bool) []uint64 {
+	if !l.hasVotingQuorum(g) {
+		return nil
+	}
+	return slices.DeleteFunc(l.listHealthyReplicas(g), func(replicaID uint64) bool {
+		return replicaID == g.ReplicaID || !slices.Contains(g.configuration.voters, replicaID) || !isEligible(replicaID) ||
+			l.peers[getNodeID(replicaID)].contact.refusesLeadership
+	})
+}
+
+func (l *eventLoop) transferLeadership(g *group, isEligible func(replicaID uint64) bool) {
+	leader := g.leadership
+	if leader == nil || l.tickCount-leader.transferTick <= transferTimeoutTicks+transferPauseTicks {
+		return
+	}
+	// The status also covers a step-down that the next Ready will report.
+	successors := l.listSuccessors(g, isEligible)
+	if len(successors) == 0 || g.node.BasicStatus().RaftState != raft.StateLeader {
+		return
+	}
+	if l.isLogHung() && (leader.progressTick < l.tickCount) {
+		// A peer reports a hung disk only after diskTimeoutTicks. A commit proves that a quorum still syncs.
+		if g.dispatchedIndex == g.log.GetLastIndex() {
+			l.step(g, &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &g.ReplicaID, Entries: []*raftpb.Entry{{}}})
+		}
+		return
+	}
+	leader.isTransferring, leader.transferTick = true, l.tickCount
+	l.holdRedirects(g, transferTimeoutTicks)
+	g.node.TransferLeader(successors[(uint64(g.GroupID)+uint64(l.tickCount))%uint64(len(successors))])
+	l.markDirty(g)
+}
+
+// TransferLeadership asks the local leader of a group to hand over to the voter on
+// nodeID. It never blocks, and does nothing unless that voter is healthy and its host is not catching up.
+func (h *Host) TransferLeadership(groupID uint32, nodeID uint32) {
+	h.postToGroup(groupID, func(g *group) {
+		h.loop.transferLeadership(g, func(replicaID uint64) bool {
+			return (getNodeID(replicaID) == nodeID) && !h.loop.peers[nodeID].contact.isCatchingUp
+		})
+	})
+}
+
+// HandOverAll transfers every leadership that has a healthy successor, and returns
+// when none is left or ctx ends. The host refuses leadership for five more seconds.
+func (h *Host) HandOverAll(ctx context.Context) {
+	for {
+		isHandingOver := false
+		err := h.runInLoop(func() error {
+			l := h.loop
+			l.handOverEndTick = l.tickCount + handOverGraceTicks
+			for _, g := range *h.groups.Load() {
+				if g.leadership != nil && len(l.listSuccessors(g, g.configuration.isVoter)) > 0 {
+					isHandingOver = true
+					l.transferLeadership(g, g.configuration.isVoter)
+				}
+				isHandingOver = isHandingOver || g.redirects.isHolding
+			}
+			return nil
+		})
+		if err != nil || !isHandingOver {
+			return
+		}
+		if async.Sleep(ctx, tickInterval/5) != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package raftlog
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+)
+
+// A new file grows by zero-filling this fraction of a segment at a time, so most
+// writes overwrite allocated blocks and their fdatasync changes no metadata.
+const growthStepsPerSegment = 16
+
+// segmentWriter is the state of Log.Write.
+type segmentWriter struct {
+	options   Options
+	file      vfs.File
+	fileBytes int64
+	zeros     []byte
+}
+
+func (w *segmentWriter) writeFrame(frame *Frame) error {
+	if err := w.writeAndSync(frame); err != nil {
+		return fmt.Errorf("write Raft log segment %s: %w", w.options.getSegmentPath(frame.segmentNumber), err)
+	}
+	for _, number := range frame.removedNumbers {
+		if err := w.options.FS.Remove(w.options.getSegmentPath(number)); err != nil {
+			return fmt.Errorf("remove obsolete Raft log segment: %w", err)
+		}
+	}
+	return nil
+}
+
+func (w *segmentWriter) writeAndSync(frame *Frame) error {
+	if frame.offset == 0 {
+		if err := w.openSegment(frame); err != nil {
+			return err
+		}
+	}
+	header, payload := frame.header, frame.data[frameHeaderBytes:]
+	header.payloadBytes, header.payloadChecksum = uint32(len(payload)), codec.ComputeChecksum(0, payload)
+	header.encode(frame.data, computeSeed(w.options.StoreID, frame.segmentNumber, frame.offset))
+	if _, err := w.file.WriteAt(frame.data, frame.offset); err != nil {
+		return err
+	}
+	if end := frame.offset + int64(len(frame.data)); end > w.fileBytes && end < w.options.SegmentBytes {
+		if w.zeros == nil {
+			w.zeros = make([]byte, w.options.SegmentBytes/growthStepsPerSegment)
+		}
+		if _, err := w.file.WriteAt(w.zeros, end); err != nil {
+			return err
+		}
+		w.fileBytes = end + int64(len(w.zeros))
+	}
+	if err := w.file.SyncData(); err != nil || frame.offset != 0 {
+		return err
+	}
+	return filesystem.SyncDirectory(w.options.FS, w.options.Directory)
+}
+
+func (w *segmentWriter) openSegment(frame *Frame) error {
+	if err := w.closeFile(); err != nil {
+		return err
+	}
+	path := w.options.getSegmentPath(frame.segmentNumber)
+	if frame.recycledNumber != 0 {
+		if err := w.options.FS.Rename(w.options.getSegmentPath(frame.recycledNumber), path); err != nil {
+			return err
+		}
+	}
+	file, err := w.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	w.file = file
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	w.fileBytes = info.Size()
+	return nil
+}
+
+func (w *segmentWriter) closeFile() error {
+	if w.file == nil {
+		return nil
+	}
+	file := w.file
+	w.file = nil
+	return file.Close()
+}

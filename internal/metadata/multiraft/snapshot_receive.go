@@ -1,0 +1,223 @@
+package multiraft
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	maxIncomingSnapshots = 16
+	// snapshotIdleTimeout without a chunk discards a partly received snapshot.
+	snapshotIdleTimeout = 30 * time.Second
+)
+
+type snapshotTransfers struct {
+	mutex sync.Mutex
+	// waiting holds the incoming transfers that are between two chunks, by transfer ID.
+	waiting     map[uint64]*incomingSnapshot
+	activeCount int // incoming transfers that are processing a chunk
+}
+
+// incomingSnapshot writes received rows to tables for ingestion.
+type incomingSnapshot struct {
+	host      *Host
+	next      chunkHeader // expected of the next chunk
+	state     appliedState
+	lastKey   []byte
+	paths     []string
+	writer    *sstable.Writer
+	updatedAt time.Time
+}
+
+func (t *snapshotTransfers) initialize() {
+	t.waiting = map[uint64]*incomingSnapshot{}
+}
+
+// acquire returns the transfer that a chunk starts or continues. The caller calls release.
+func (t *snapshotTransfers) acquire(h *Host, header chunkHeader) (*incomingSnapshot, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	snapshot := t.waiting[header.transferID]
+	switch {
+	case snapshot != nil && snapshot.next == header:
+		delete(t.waiting, header.transferID)
+	case snapshot != nil || header.sequence != 0:
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "snapshot chunk %d of group %d is out of sequence", header.sequence, header.groupID)
+	case len(t.waiting)+t.activeCount >= maxIncomingSnapshots:
+		return nil, protocol.Errorf(protocol.Code_OVERLOADED, "this server is receiving %d snapshots", maxIncomingSnapshots)
+	default:
+		snapshot = &incomingSnapshot{host: h, next: header}
+	}
+	t.activeCount++
+	return snapshot, nil
+}
+
+func (t *snapshotTransfers) release(snapshot *incomingSnapshot, expectsChunk bool) {
+	t.mutex.Lock()
+	t.activeCount--
+	if expectsChunk = expectsChunk && t.waiting[snapshot.next.transferID] == nil; expectsChunk {
+		snapshot.next.sequence++
+		snapshot.updatedAt = time.Now()
+		t.waiting[snapshot.next.transferID] = snapshot
+	}
+	t.mutex.Unlock()
+	if !expectsChunk {
+		snapshot.discard()
+	}
+}
+
+// takeIdle removes the transfers that have waited for at least minIdleTime. The caller discards them.
+func (t *snapshotTransfers) takeIdle(minIdleTime time.Duration) (idle []*incomingSnapshot) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for transferID, snapshot := range t.waiting {
+		if time.Since(snapshot.updatedAt) >= minIdleTime {
+			idle = append(idle, snapshot)
+			delete(t.waiting, transferID)
+		}
+	}
+	return idle
+}
+
+func (h *Host) discardIdleSnapshots() {
+	for _, snapshot := range h.snapshots.takeIdle(snapshotIdleTimeout) {
+		h.tasks.Go(snapshot.discard)
+	}
+}
+
+func (t *snapshotTransfers) discardAll() {
+	for _, snapshot := range t.takeIdle(0) {
+		snapshot.discard()
+	}
+}
+
+// ReceiveSnapshotChunk processes a chunk from a peer's Transport.SendSnapshotChunk.
+// It blocks on the disk, does not retain chunk, and installs the snapshot with its last chunk.
+func (h *Host) ReceiveSnapshotChunk(chunk []byte) error {
+	batch, body, err := parseBatch(chunk)
+	if err != nil {
+		return err
+	}
+	decoder := &codec.Decoder{Remaining: body}
+	header := chunkHeader{decoder.ReadUint32(), decoder.ReadUint(), decoder.ReadUint(), decoder.ReadUint()}
+	if batch.kind != kindSnapshotChunk || decoder.Err != nil {
+		return newBatchError("kind %d with %d bytes is not a snapshot chunk", batch.kind, len(body))
+	}
+	g := h.getGroup(header.groupID)
+	if g == nil || g.ReplicaID != header.replicaID || h.nodeID.Load() == 0 || !h.beginTask() {
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "replica %#x of group %d is not running on this server", header.replicaID, header.groupID)
+	}
+	defer h.tasks.Done()
+	snapshot, err := h.snapshots.acquire(h, header)
+	if err != nil {
+		return err
+	}
+	isLast := batch.flags&flagLastChunk != 0
+	if err = snapshot.writeRows(decoder); err == nil && isLast {
+		if err = snapshot.closeTable(); err == nil {
+			err = h.changeLifecycle(func() error { return h.installSnapshot(g, snapshot) })
+		}
+	}
+	h.snapshots.release(snapshot, err == nil && !isLast)
+	return err
+}
+
+func (s *incomingSnapshot) writeRows(decoder *codec.Decoder) (err error) {
+	span := getGroupSpan(s.next.groupID)
+	for decoder.HasMore() || s.lastKey == nil {
+		key, value := decoder.ReadBytes(), decoder.ReadBytes()
+		isFirst := s.lastKey == nil
+		if decoder.Err != nil || isFirst != bytes.Equal(key, span.Start) || bytes.Compare(key, s.lastKey) <= 0 || bytes.Compare(key, span.End) >= 0 {
+			return newBatchError("snapshot of group %d has a row that is truncated, out of order or out of range", s.next.groupID)
+		}
+		if isFirst {
+			if s.state, err = decodeAppliedState(value); err != nil || !s.state.isValid() {
+				return errors.Join(newBatchError("snapshot of group %d has an invalid applied state", s.next.groupID), err)
+			}
+		}
+		if err := s.writeRow(key, value); err != nil {
+			return fmt.Errorf("write snapshot of group %d: %w", s.next.groupID, err)
+		}
+		s.lastKey = append(s.lastKey[:0], key...)
+	}
+	return nil
+}
+
+func (s *incomingSnapshot) writeRow(key, value []byte) error {
+	h := s.host
+	if s.writer == nil {
+		path := h.options.FS.PathJoin(h.getPath(snapshotDirectoryName), fmt.Sprintf("%016x.sst", newRandomID()))
+		file, err := h.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		s.paths = append(s.paths, path)
+		s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), h.databaseOptions.MakeWriterOptions(0, h.db.TableFormat()))
+	}
+	if err := s.writer.Set(key, value); err != nil || s.writer.Raw().EstimatedSize() < uint64(h.options.Sizes.MemTableBytes) {
+		return err
+	}
+	return s.closeTable()
+}
+
+// closeTable finishes and syncs the table that is being written.
+func (s *incomingSnapshot) closeTable() error {
+	if s.writer == nil {
+		return nil
+	}
+	writer := s.writer
+	s.writer = nil
+	return writer.Close()
+}
+
+// discard deletes the tables that were not ingested. Open deletes any that remain.
+func (s *incomingSnapshot) discard() {
+	_ = s.closeTable()
+	for _, path := range s.paths {
+		_ = s.host.options.FS.Remove(path)
+	}
+}
+
+// installSnapshot replaces g's keys in one manifest write and restarts its Raft
+// node. That restart is the one of crash recovery, so a crash at any point is safe.
+func (h *Host) installSnapshot(g *group, snapshot *incomingSnapshot) error {
+	isNeeded := false
+	err := h.runInLoop(func() error {
+		if g.node == nil {
+			return protocol.Errorf(protocol.Code_UNAVAILABLE, "group %d was removed from this server", g.GroupID)
+		}
+		if isNeeded = g.leadership == nil && snapshot.state.index > g.log.HardState().Commit; isNeeded {
+			h.loop.stopNode(g)
+		}
+		return nil
+	})
+	if err != nil || !isNeeded {
+		return err
+	}
+	g.applying.Wait()
+	if _, err = h.flushGroupKeys(g.GroupID); err == nil {
+		_, err = h.db.IngestAndExcise(context.Background(), snapshot.paths, nil, nil, getGroupSpan(g.GroupID))
+	}
+	if err = errors.Join(err, h.Err()); err == nil {
+		err = g.loadCaches(h.db)
+	}
+	if err != nil {
+		h.fail(fmt.Errorf("install snapshot of group %d: %w", g.GroupID, err))
+		return err
+	}
+	return h.changeLog(func() error {
+		h.loop.log.RequestFrame()
+		return h.loop.startNode(g, snapshot.state)
+	})
+}

@@ -1,0 +1,142 @@
+package multiraft
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+)
+
+const (
+	snapshotChunkBytes   = 1 << 20
+	snapshotChunkTimeout = time.Minute
+	maxOutgoingSnapshots = 4
+)
+
+// chunkHeader starts the body of a kindSnapshotChunk batch. Keys and values follow.
+type chunkHeader struct {
+	groupID                         uint32
+	replicaID, transferID, sequence uint64
+}
+
+// Flag of a kindSnapshotChunk batch.
+const flagLastChunk = 1
+
+// snapshotAdmission limits the outgoing snapshots before Raft chooses their indexes.
+// A snapshot that waited afterwards would need the log from the start of its wait.
+type snapshotAdmission struct {
+	// admittedCount is reset by each iteration of the event loop, which also starts what it admitted.
+	activeCount, admittedCount int
+	waitingGroups              []*group
+}
+
+func (a *snapshotAdmission) admit(g *group) bool {
+	if a.activeCount+a.admittedCount < maxOutgoingSnapshots {
+		a.admittedCount++
+		return true
+	}
+	if !g.awaitsSnapshotSlot {
+		g.awaitsSnapshotSlot, a.waitingGroups = true, append(a.waitingGroups, g)
+	}
+	return false
+}
+
+// releaseSnapshotSlot sends the next waiting group a heartbeat, whose response makes Raft ask again.
+func (l *eventLoop) releaseSnapshotSlot() {
+	a := &l.snapshotAdmission
+	for a.activeCount--; len(a.waitingGroups) > 0; {
+		g := a.waitingGroups[0]
+		g.awaitsSnapshotSlot, a.waitingGroups = false, slices.Delete(a.waitingGroups, 0, 1)
+		if g.leadership != nil {
+			l.stepLocal(g, raftpb.MsgBeat)
+			return
+		}
+	}
+}
+
+// startSnapshot sends the snapshot that Raft asked for in the background, and reports the outcome.
+func (l *eventLoop) startSnapshot(g *group, message *raftpb.Message) {
+	h, leader, replicaID := l.host, g.leadership, message.GetTo()
+	if leader == nil {
+		return
+	}
+	sentBytes := &atomic.Int64{}
+	leader.snapshotBytes[replicaID] = sentBytes
+	l.snapshotAdmission.activeCount++
+	h.tasks.Go(func() {
+		err := h.sendSnapshot(g, leader.term, replicaID, sentBytes)
+		h.inbox.addCommand(func() {
+			l.releaseSnapshotSlot()
+			if g.leadership != leader {
+				return
+			}
+			if err != nil {
+				h.options.Logger.Warn("snapshot was not sent", "group_id", g.GroupID, "peer_node_id", getNodeID(replicaID), "error", err)
+				g.node.ReportSnapshot(replicaID, raft.SnapshotFailure)
+				return
+			}
+			h.metrics.sentSnapshots.Inc()
+			g.node.ReportSnapshot(replicaID, raft.SnapshotFinish)
+			l.stepLocal(g, raftpb.MsgBeat) // Its response resumes replication.
+		})
+	})
+}
+
+// sendSnapshot streams a group's keys, of which the applied state is the first.
+func (h *Host) sendSnapshot(g *group, term, replicaID uint64, sentBytes *atomic.Int64) (err error) {
+	// Unlike a Pebble snapshot, an iterator is not affected by a later excision of the group.
+	span := getGroupSpan(g.GroupID)
+	iterator, err := h.db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	if !iterator.First() || !bytes.Equal(iterator.Key(), span.Start) {
+		return fmt.Errorf("group %d has no applied state", g.GroupID)
+	}
+	var chunk []byte
+	for sequence, transferID := uint64(0), newRandomID(); iterator.Valid(); sequence++ {
+		if view := g.view.Load(); !view.isElected || view.term != term {
+			return newNotLeaderError(g.GroupID, view.leaderID)
+		}
+		chunk = codec.AppendUints(startBatch(chunk), uint64(g.GroupID), replicaID, transferID, sequence)
+		if chunk, err = appendRows(chunk, iterator); err != nil {
+			return err
+		}
+		sentBytes.Add(int64(len(chunk)))
+		var flags byte
+		if !iterator.Valid() {
+			flags = flagLastChunk
+		}
+		if err := h.sendChunk(getNodeID(replicaID), h.finishBatch(chunk, getNodeID(replicaID), kindSnapshotChunk, flags)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func appendRows(chunk []byte, iterator *pebble.Iterator) ([]byte, error) {
+	for ; iterator.Valid() && len(chunk) < snapshotChunkBytes; iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			return nil, err
+		}
+		chunk = codec.AppendBytes(codec.AppendBytes(chunk, iterator.Key()), value)
+	}
+	return chunk, iterator.Error()
+}
+
+func (h *Host) sendChunk(nodeID uint32, chunk []byte) error {
+	ctx, cancel := context.WithTimeout(h.ctx, snapshotChunkTimeout)
+	defer cancel()
+	return h.options.Transport.SendSnapshotChunk(ctx, nodeID, chunk)
+}

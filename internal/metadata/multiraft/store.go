@@ -1,0 +1,251 @@
+package multiraft
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/raftlog"
+)
+
+// ErrCorrupt marks an error of Open or Err after which the directory must not be
+// used again: data that was synced is damaged or missing.
+var ErrCorrupt = raftlog.ErrCorrupt
+
+const (
+	storeFormatVersion = 1
+
+	// L0 is compacted at compactedSublevelCount sublevels. Each flush adds one, since it spans all groups.
+	compactedSublevelCount = 8
+	// A table is compacted early if tombstones fill this share of its blocks, as after a mass deletion. Queue rows put
+	// nearly every flushed table above Pebble's default of 0.1, which rewrote the base level after each flush.
+	maxTombstoneBlockRatio = 0.75
+
+	identityFileName      = "store.json"
+	logDirectoryName      = "log"
+	stateDirectoryName    = "state"
+	snapshotDirectoryName = "snapshots"
+)
+
+type identity struct {
+	FormatVersion int    `json:"format_version"`
+	ClusterID     string `json:"cluster_id"`
+	StoreID       uint64 `json:"store_id,string"`
+}
+
+func newRandomID() uint64 {
+	var random [8]byte
+	rand.Read(random[:])
+	return max(binary.LittleEndian.Uint64(random[:]), 1)
+}
+
+func (h *Host) getPath(name string) string { return h.options.FS.PathJoin(h.options.Directory, name) }
+
+func (h *Host) hasFile(name string) bool {
+	_, err := h.options.FS.Stat(h.getPath(name))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// loadIdentity returns the store ID, and creates one in a new directory.
+func (h *Host) loadIdentity() (uint64, error) {
+	data, err := filesystem.ReadFile(h.options.FS, h.getPath(identityFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		if h.hasFile(logDirectoryName) || h.hasFile(stateDirectoryName) {
+			return 0, fmt.Errorf("%w: %s is missing", ErrCorrupt, identityFileName)
+		}
+		return h.createIdentity()
+	} else if err != nil {
+		return 0, err
+	}
+	var stored identity
+	switch err := json.Unmarshal(data, &stored); {
+	case err != nil:
+		return 0, fmt.Errorf("%w: %s: %w", ErrCorrupt, identityFileName, err)
+	case stored.FormatVersion != storeFormatVersion:
+		return 0, fmt.Errorf("format version is %d, expected %d", stored.FormatVersion, storeFormatVersion)
+	case stored.ClusterID != h.options.ClusterID:
+		return 0, fmt.Errorf("cluster ID is %q, expected %q", stored.ClusterID, h.options.ClusterID)
+	}
+	return stored.StoreID, nil
+}
+
+func (h *Host) createIdentity() (uint64, error) {
+	created := identity{storeFormatVersion, h.options.ClusterID, newRandomID()}
+	if err := filesystem.CreateDirectory(h.options.FS, h.options.Directory); err != nil {
+		return 0, err
+	}
+	encoded, err := json.Marshal(created)
+	if err != nil {
+		return 0, err
+	}
+	return created.StoreID, filesystem.ReplaceFile(h.options.FS, h.getPath(identityFileName), encoded)
+}
+
+// openLog opens the log. A new store gets its first frame before its database,
+// so a database without a log proves that the log was lost.
+func (h *Host) openLog() (*raftlog.Log, error) {
+	directory := h.getPath(logDirectoryName)
+	if err := filesystem.CreateDirectory(h.options.FS, directory); err != nil {
+		return nil, err
+	}
+	log, err := raftlog.Open(raftlog.Options{FS: h.options.FS, Directory: directory, StoreID: h.storeID, SegmentBytes: h.options.Sizes.SegmentBytes})
+	if err != nil || log.SyncCount() > 0 {
+		return log, err
+	}
+	if h.hasFile(stateDirectoryName) {
+		return nil, fmt.Errorf("%w: the database exists, but the Raft log is empty", ErrCorrupt)
+	}
+	frame := log.Seal()
+	if err := log.Write(frame); err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	log.Finish(frame)
+	return log, nil
+}
+
+func (h *Host) openDatabase() (err error) {
+	if err := h.options.FS.RemoveAll(h.getPath(snapshotDirectoryName)); err != nil {
+		return err
+	}
+	for _, name := range []string{snapshotDirectoryName, stateDirectoryName} {
+		if err := filesystem.CreateDirectory(h.options.FS, h.getPath(name)); err != nil {
+			return err
+		}
+	}
+	if err := filesystem.RemoveWriteAheadLogs(h.options.FS, h.getPath(stateDirectoryName)); err != nil {
+		return err
+	}
+	h.tablePacer = &tablePacer{FS: h.options.FS, writeSignal: make(chan struct{}, 1)}
+	h.databaseOptions = h.makeDatabaseOptions()
+	h.db, err = pebble.Open(h.getPath(stateDirectoryName), h.databaseOptions)
+	if err != nil {
+		return markCorruption(err)
+	}
+	return h.Err()
+}
+
+func markCorruption(err error) error {
+	if pebble.IsCorruptionError(err) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+func (h *Host) makeDatabaseOptions() *pebble.Options {
+	sizes := h.options.Sizes
+	options := &pebble.Options{
+		FS: h.tablePacer,
+		// Pinned: FormatNewest would let a dependency upgrade change the disk format.
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true, // The Raft log is replayed from the flushed applied indexes.
+		// Pebble charges memtables to the block cache.
+		CacheSize:                   sizes.BlockCacheBytes + 2*sizes.MemTableBytes,
+		MemTableSize:                uint64(sizes.MemTableBytes),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       2 * compactedSublevelCount,
+		L0StopWritesThreshold:       64,
+		LBaseMaxBytes:               32 * sizes.MemTableBytes,
+		MaxOpenFiles:                8192,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.NumCPU()/2, 1), 4) },
+		Logger:                      databaseLogger{h},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					h.fail(fmt.Errorf("database: %w", err))
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { h.fail(fmt.Errorf("%w: %s", ErrCorrupt, info)) },
+		},
+	}
+	if sizes.MemTableBytes <= GetSmallSizes().MemTableBytes {
+		// One compaction at a time needs no default scheduler, whose goroutine outlives a failed Open.
+		options.CompactionConcurrencyRange = func() (int, int) { return 1, 1 }
+		options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	}
+	options.TargetFileSizes[0] = sizes.MemTableBytes / 4
+	options.Experimental.TombstoneDenseCompactionThreshold = maxTombstoneBlockRatio
+	// A flushable ingestion is durable only through the WAL.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	for level := range options.Levels {
+		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+		options.Levels[level].IndexBlockSize = 64 << 10
+	}
+	// The upper levels hold few bytes and are rewritten often, so only the last is compressed.
+	compression, lastLevel := pebble.DBCompressionNone, len(options.Levels)-1
+	compression.Levels[lastLevel] = pebble.DBCompressionFastest.Levels[lastLevel]
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
+	options.EnsureDefaults()
+	return options
+}
+
+// flushDatabase makes every committed batch durable.
+func (h *Host) flushDatabase() error {
+	h.tablePacer.waiterCount.Add(1)
+	defer h.tablePacer.waiterCount.Add(-1)
+	return h.flushDatabasePaced()
+}
+
+// flushDatabasePaced is flushDatabase for a caller that delays no request.
+func (h *Host) flushDatabasePaced() error {
+	flushed, err := h.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return h.Err()
+	case <-h.failed:
+		return h.Err()
+	}
+}
+
+// databaseLogger turns Pebble's fatal errors into a failure of the host.
+type databaseLogger struct{ host *Host }
+
+func (l databaseLogger) Infof(format string, arguments ...any) {
+	l.host.options.Logger.Debug(fmt.Sprintf(format, arguments...), slog.String("component", "pebble"))
+}
+
+func (l databaseLogger) Errorf(format string, arguments ...any) {
+	l.host.options.Logger.Error(fmt.Sprintf(format, arguments...), slog.String("component", "pebble"))
+}
+
+func (l databaseLogger) Fatalf(format string, arguments ...any) {
+	l.host.fail(fmt.Errorf("database: "+format, arguments...))
+}
+
+// raftLogger drops Raft's per-message logging, and panics where Raft expects no return.
+// The event loop recovers the panic.
+type raftLogger struct{ logger *slog.Logger }
+
+func (raftLogger) Debug(...any)                       {}
+func (raftLogger) Debugf(string, ...any)              {}
+func (raftLogger) Info(...any)                        {}
+func (raftLogger) Infof(string, ...any)               {}
+func (l raftLogger) Warning(values ...any)            { l.logger.Debug(fmt.Sprint(values...)) }
+func (l raftLogger) Warningf(f string, values ...any) { l.logger.Debug(fmt.Sprintf(f, values...)) }
+func (l raftLogger) Error(values ...any)              { l.logger.Error(fmt.Sprint(values...)) }
+func (l raftLogger) Errorf(f string, values ...any)   { l.logger.Error(fmt.Sprintf(f, values...)) }
+func (l raftLogger) Fatal(values ...any)              { l.Panic(values...) }
+func (l raftLogger) Fatalf(f string, values ...any)   { l.Panicf(f, values...) }
+func (raftLogger) Panic(values ...any)                { panic(fmt.Sprint(values...)) }
+
+// Panicf keeps an error among values in the chain, so ErrCorrupt from the log reaches Err.
+func (raftLogger) Panicf(format string, values ...any) {
+	causes := []error{fmt.Errorf(format, values...)}
+	for _, value := range values {
+		if err, isError := value.(error); isError {
+			causes = append(causes, err)
+		}
+	}
+	panic(errors.Join(causes...))
+}

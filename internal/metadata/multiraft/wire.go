@@ -1,0 +1,159 @@
+package multiraft
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/raftlog"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	wireVersion      = 1
+	batchHeaderBytes = 39
+)
+
+// Kinds of batch.
+const (
+	kindMessages = iota + 1
+	kindConfirmRequest
+	kindConfirmResponse
+	kindSnapshotChunk
+)
+
+// Flags of a kindMessages batch.
+const (
+	// flagHasContact: the sender has recently received a batch from the receiver.
+	flagHasContact = 1 << iota
+	// flagRefusesLeadership: the sender's disk hangs, or it is about to stop.
+	flagRefusesLeadership
+	// flagSharesGroup: the sender needs heartbeats from the receiver.
+	flagSharesGroup
+	// flagIsCatchingUp: the sender would stall a group that it began to lead now. v0.1.0 ignores it.
+	flagIsCatchingUp
+	// flagIsFull: only the reserve is left of the sender's disk. v0.1.0 ignores it.
+	flagIsFull
+)
+
+type batchHeader struct {
+	kind, flags                     byte
+	nodeID, toNodeID                uint32
+	storeID, incarnation, syncCount uint64
+}
+
+// startBatch resets buffer to the space that finishBatch fills.
+func startBatch(buffer []byte) []byte { return append(buffer[:0], make([]byte, batchHeaderBytes)...) }
+
+// finishBatch writes the header. It reads the sync count last, so the count
+// covers the fsync behind every acknowledgement and vote in the batch.
+func (h *Host) finishBatch(batch []byte, toNodeID uint32, kind, flags byte) []byte {
+	batch[0], batch[5], batch[6] = wireVersion, kind, flags
+	binary.LittleEndian.PutUint32(batch[7:], h.nodeID.Load())
+	binary.LittleEndian.PutUint64(batch[11:], h.storeID)
+	binary.LittleEndian.PutUint64(batch[19:], h.incarnation)
+	binary.LittleEndian.PutUint64(batch[27:], h.syncCount.Load())
+	binary.LittleEndian.PutUint32(batch[35:], toNodeID)
+	binary.LittleEndian.PutUint32(batch[1:], codec.ComputeChecksum(0, batch[5:]))
+	return batch
+}
+
+func newBatchError(format string, arguments ...any) error {
+	return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "invalid Raft batch: %s", fmt.Sprintf(format, arguments...))
+}
+
+func parseBatch(batch []byte) (header batchHeader, body []byte, err error) {
+	switch {
+	case len(batch) > 0 && batch[0] != wireVersion:
+		return header, nil, newBatchError("format version is %d, expected %d", batch[0], wireVersion)
+	case len(batch) < batchHeaderBytes:
+		return header, nil, newBatchError("length is %d bytes, expected at least %d", len(batch), batchHeaderBytes)
+	case binary.LittleEndian.Uint32(batch[1:]) != codec.ComputeChecksum(0, batch[5:]):
+		return header, nil, newBatchError("checksum mismatch")
+	}
+	return batchHeader{
+		kind: batch[5], flags: batch[6], nodeID: GetSenderID(batch), storeID: binary.LittleEndian.Uint64(batch[11:]),
+		incarnation: binary.LittleEndian.Uint64(batch[19:]), syncCount: binary.LittleEndian.Uint64(batch[27:]), toNodeID: binary.LittleEndian.Uint32(batch[35:]),
+	}, batch[batchHeaderBytes:], nil
+}
+
+// GetSenderID returns the node ID of the sender of a batch that Host.Receive has accepted.
+func GetSenderID(batch []byte) uint32 { return binary.LittleEndian.Uint32(batch[7:]) }
+
+// appendMessage encodes message with commitIndex in place of its own.
+func appendMessage(batch []byte, groupID uint32, message *raftpb.Message, commitIndex uint64) []byte {
+	typeAndReject := uint64(message.GetType()) << 1
+	if message.GetReject() {
+		typeAndReject |= 1
+	}
+	// The node IDs of both replicas follow from the batch, so only their sequences are sent.
+	batch = codec.AppendUints(batch, uint64(groupID), typeAndReject, uint64(uint32(message.GetTo())), uint64(uint32(message.GetFrom())),
+		message.GetTerm(), message.GetLogTerm(), message.GetIndex(), commitIndex, message.GetRejectHint())
+	batch = codec.AppendUints(codec.AppendBytes(batch, message.Context), uint64(len(message.Entries)))
+	for _, entry := range message.Entries {
+		batch = codec.AppendBytes(codec.AppendUints(batch, entry.GetTerm(), uint64(entry.GetType())), entry.Data)
+	}
+	return batch
+}
+
+// incomingMessage lets a message and the fields that it points to share one allocation.
+type incomingMessage struct {
+	message                                            raftpb.Message
+	to, from, term, logTerm, index, commit, rejectHint uint64
+	incarnation                                        uint64 // of the sender
+	groupID                                            uint32
+	messageType                                        raftpb.MessageType
+	isRejection                                        bool
+}
+
+// decodeMessages decodes the body of a kindMessages batch. The result aliases body.
+func decodeMessages(body []byte, fromNodeID, toNodeID uint32) ([]*incomingMessage, error) {
+	decoder := &codec.Decoder{Remaining: body}
+	var messages []*incomingMessage
+	for decoder.HasMore() {
+		m := &incomingMessage{groupID: decoder.ReadUint32()}
+		typeAndReject := decoder.ReadUint32()
+		m.messageType, m.isRejection = raftpb.MessageType(typeAndReject>>1), typeAndReject&1 != 0
+		m.to, m.from = protocol.NewReplicaID(toNodeID, decoder.ReadUint32()), protocol.NewReplicaID(fromNodeID, decoder.ReadUint32())
+		m.term, m.logTerm, m.index, m.commit, m.rejectHint = decoder.ReadUint(), decoder.ReadUint(), decoder.ReadUint(), decoder.ReadUint(), decoder.ReadUint()
+		m.message = raftpb.Message{
+			Type: &m.messageType, To: &m.to, From: &m.from, Term: &m.term, LogTerm: &m.logTerm, Index: &m.index, Commit: &m.commit,
+			Reject: &m.isRejection, RejectHint: &m.rejectHint, Context: decoder.ReadBytes(), Entries: decodeEntries(decoder, m.index+1),
+		}
+		if decoder.Err != nil {
+			return nil, newBatchError("message %d: %v", len(messages), decoder.Err)
+		}
+		if !isRemoteMessageType(m.messageType) || m.term == 0 {
+			return nil, newBatchError("message %d has type %s and term %d", len(messages), m.messageType, m.term)
+		}
+		messages = append(messages, m)
+	}
+	return messages, nil
+}
+
+func decodeEntries(decoder *codec.Decoder, firstIndex uint64) []*raftpb.Entry {
+	count := decoder.ReadCount(3)
+	if count == 0 {
+		return nil
+	}
+	storage, entries := make([]raftlog.EntryStorage, count), make([]*raftpb.Entry, count)
+	for i := range entries {
+		term, entryType := decoder.ReadUint(), raftpb.EntryType(decoder.ReadUint32())
+		if entryType != raftpb.EntryNormal && entryType != raftpb.EntryConfChangeV2 && entryType != entryTypeComparison {
+			decoder.Fail()
+		}
+		entries[i] = storage[i].Initialize(firstIndex+uint64(i), term, entryType, decoder.ReadBytes())
+	}
+	return entries
+}
+
+func isRemoteMessageType(messageType raftpb.MessageType) bool {
+	switch messageType {
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,
+		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
+		return true
+	}
+	return false
+}

@@ -1,0 +1,216 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// A count scans the index of the unhealthy disks, reports how many stripes are degraded, and schedules a round.
+// It runs beside the rounds, which can take days, so the report follows a failure within one scan.
+
+// idleTimePerScan bounds the share of a processor that one shard's repeated counts use.
+const idleTimePerScan = 100
+
+// stripeSummary is the result of a count.
+type stripeSummary struct {
+	degradedCount, unreadableCount uint64
+	// priorities holds the priority of each readable stripe with a misplaced fragment.
+	priorities map[int]bool
+	// referencedDisks hold a fragment, or a replaced copy that readers may still use.
+	referencedDisks diskSet
+	suspectDisks    diskSet
+	// hasUnansweredDisk means that a suspect disk did not say which fragments it has.
+	hasUnansweredDisk bool
+	hasExcessFragment bool
+	readTime          time.Duration
+}
+
+func (l *leader) runCounts() {
+	l.loadSuspects()
+	for l.ctx.Err() == nil {
+		ctx, cancel := context.WithCancel(l.ctx)
+		l.mutex.Lock()
+		l.cancelCount = cancel
+		l.isCountStale = false
+		l.mutex.Unlock()
+		delay, err := l.countStripes(ctx)
+		if err != nil {
+			delay = l.topology.Load().getRetryInterval()
+			l.logFailure(ctx, "count", err)
+		}
+		cancel()
+		_ = async.WaitForSignal(l.ctx, l.countSignal, delay)
+	}
+}
+
+// invalidateCountLocked marks the report as incomplete until a count that starts after the call has ended.
+func (l *leader) invalidateCountLocked() {
+	l.isCountStale = true
+	l.report.IsCountIncomplete = true
+	async.Notify(l.countSignal)
+}
+
+// countStripes returns the delay before the next count.
+func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
+	topology := l.topology.Load()
+	drainingDiskIDs, err := l.fenceDisks(ctx, topology)
+	if err != nil {
+		return 0, err
+	}
+	err = l.recordAudits(ctx, &protocol.RecordAudits{})
+	if err != nil {
+		return 0, err
+	}
+	summary, err := l.summarizeStripes(ctx, topology)
+	if err == nil {
+		err = l.recordAudits(ctx, &protocol.RecordAudits{ClearedDiskIds: l.listClearedDisks()})
+	}
+	if err != nil {
+		return 0, err
+	}
+	// A disk that no stripe references may hold moved fragments that are yet to be adopted.
+	isAdopting := l.hasUnconfirmedRecovery() && (summary.degradedCount > 0 || summary.hasUnansweredDisk)
+	drainedDiskIDs := slices.DeleteFunc(slices.Clone(drainingDiskIDs), func(diskID uint32) bool {
+		return isAdopting || summary.referencedDisks[diskID]
+	})
+	l.updateReport(func(report *protocol.RepairReport) {
+		l.recountRenewedSuspectsLocked(summary.suspectDisks)
+		report.DegradedStripeCount = summary.degradedCount
+		report.UnreadableStripeCount = summary.unreadableCount
+		report.DrainedDiskIds = drainedDiskIDs
+		report.IsCountIncomplete = l.isCountStale || summary.hasUnansweredDisk
+		report.UnreachableDisksHash = topology.view.HashUnreachableDisks()
+		if !summary.hasExcessFragment {
+			report.PlacementEpoch = topology.relabelEpoch
+		}
+	})
+	l.scheduleRound(summary, topology.view.Epoch())
+
+	// A lost disk is not fenced, so even after a clean count a late commit may name it.
+	delay := topology.view.Settings().RepairDelay()
+	hasMoves := summary.hasExcessFragment || len(drainedDiskIDs) < len(drainingDiskIDs)
+	if summary.degradedCount > 0 || len(summary.suspectDisks) > 0 || hasMoves {
+		delay = topology.getRetryInterval()
+	}
+	return max(delay, idleTimePerScan*summary.readTime), nil
+}
+
+// fenceDisks records the map's draining and removed disks in the shard, and returns
+// the draining ones. No commit can name them afterwards, so a later scan misses none of their fragments.
+func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDiskIDs []uint32, _ error) {
+	fence, fencedDisks := &protocol.FenceDisks{}, l.machine.GetStats().FencedDisks
+	for _, disk := range topology.view.Disks() {
+		switch state := topology.health[disk.Id].state; {
+		case state == protocol.State_STATE_DRAINING:
+			drainingDiskIDs = append(drainingDiskIDs, disk.Id)
+			if fencedDisks[disk.Id] < state {
+				fence.DrainingDiskIds = append(fence.DrainingDiskIds, disk.Id)
+			}
+		case state == protocol.State_STATE_REMOVED && fencedDisks[disk.Id] < state:
+			fence.RemovedDiskIds = append(fence.RemovedDiskIds, disk.Id)
+		}
+	}
+	// A command that passed its check under an earlier map either precedes the scan or is refused.
+	fence.MinPlacementEpoch = topology.minPlacementEpoch
+	if fence.SizeVT() == 0 {
+		return drainingDiskIDs, nil
+	}
+	command := &protocol.Command{Operation: &protocol.Command_FenceDisks{FenceDisks: fence}}
+	return drainingDiskIDs, l.proposeCommand(ctx, command)
+}
+
+// summarizeStripes also clears the suspicion of each disk that has all its fragments.
+func (l *leader) summarizeStripes(ctx context.Context, topology *topology) (*stripeSummary, error) {
+	summary := &stripeSummary{priorities: map[int]bool{}, referencedDisks: diskSet{}, suspectDisks: diskSet{}}
+	scope := checkScope{disks: l.takeReachableSuspects()}
+	selection := stripeSelection{disks: topology.selectAffectedDisks(scope.disks)}
+	if len(selection.disks) == 0 {
+		return summary, nil
+	}
+	selection.filter = func(references []shard.DiskReference) bool {
+		estimate := topology.estimateHealth(references, scope.disks)
+		if estimate.isExact() {
+			summary.addEstimate(estimate, references)
+		}
+		return !estimate.isExact()
+	}
+	var err error
+	summary.readTime, err = l.scanSelectedStripes(ctx, selection, func(records []shard.StripeRecord) error {
+		inspections, err := l.inspectStripes(ctx, listStripes(records), scope)
+		for index, inspected := range inspections {
+			summary.addStripe(l.topology.Load().evaluateStripe(inspected), records[index])
+		}
+		// The check of a suspect disk can take minutes.
+		l.raiseCounts(summary)
+		return err
+	})
+	if err == nil {
+		err = l.confirmLeadership(ctx)
+	}
+	if err != nil {
+		summary.suspectDisks = scope.disks
+	}
+	l.addSuspects(summary.suspectDisks)
+	return summary, err
+}
+
+// raiseCounts reports the counts of a part of the shard as lower bounds. A degraded stripe ends a rebalance.
+func (l *leader) raiseCounts(partial *stripeSummary) {
+	l.updateReport(func(report *protocol.RepairReport) {
+		report.DegradedStripeCount = max(report.DegradedStripeCount, partial.degradedCount)
+		report.UnreadableStripeCount = max(report.UnreadableStripeCount, partial.unreadableCount)
+		if partial.degradedCount > 0 {
+			l.cancelRebalance()
+		}
+	})
+}
+
+// recordDamage reports stripes that remain damaged, and has their disks checked by the next count.
+func (l *leader) recordDamage(inspections []inspection) {
+	summary := &stripeSummary{suspectDisks: diskSet{}}
+	for _, inspected := range inspections {
+		summary.addHealth(l.topology.Load().evaluateStripe(inspected))
+	}
+	l.raiseCounts(summary)
+	l.markSuspect(summary.suspectDisks)
+}
+
+// addEstimate is addStripe for the stripes of an exact estimate.
+func (s *stripeSummary) addEstimate(estimate healthEstimate, references []shard.DiskReference) {
+	for _, reference := range references {
+		s.referencedDisks[reference.DiskID] = true
+	}
+	s.degradedCount += uint64(estimate.unavailableCount)
+	if estimate.priority != priorityNone {
+		s.priorities[estimate.priority] = true
+	}
+}
+
+func (s *stripeSummary) addStripe(health stripeHealth, record shard.StripeRecord) {
+	for _, diskIDs := range [][]uint32{record.Stripe.DiskIds, record.RetiredDiskIDs} {
+		for _, diskID := range diskIDs {
+			s.referencedDisks[diskID] = true
+		}
+	}
+	s.addHealth(health)
+	s.hasExcessFragment = s.hasExcessFragment || health.excess != 0
+	if health.isReadable() && health.misplaced != 0 {
+		s.priorities[health.computePriority()] = true
+	}
+}
+
+func (s *stripeSummary) addHealth(health stripeHealth) {
+	health.addDisksTo(s.suspectDisks, health.damaged|health.unanswered)
+	s.hasUnansweredDisk = s.hasUnansweredDisk || health.unanswered != 0
+	if health.unavailable != 0 {
+		s.degradedCount++
+	}
+	if !health.isReadable() {
+		s.unreadableCount++
+	}
+}

@@ -1,0 +1,180 @@
+package repair
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	maxConcurrentChecks = 32
+	checkTimeout        = 30 * time.Second
+	// maxVerifiedFragments bounds the data that one request reads within checkTimeout.
+	maxVerifiedFragments = 64
+	overloadBackoff      = 100 * time.Millisecond
+)
+
+// fragmentSet has one bit per fragment index.
+type fragmentSet uint32
+
+func (s fragmentSet) hasIndex(fragmentIndex int) bool { return s>>fragmentIndex&1 != 0 }
+func (s fragmentSet) countFragments() int             { return bits.OnesCount32(uint32(s)) }
+
+// inspection is what the storage servers said about the checked fragments of a stripe.
+type inspection struct {
+	stripe *protocol.Stripe
+	// damaged fragments are missing or corrupt; the disks of unanswered ones did not say.
+	damaged, unanswered fragmentSet
+}
+
+func (i inspection) isUndamaged() bool { return i.damaged == 0 }
+
+func (i inspection) addDisksTo(disks diskSet, fragments fragmentSet) {
+	for fragmentIndex, diskID := range i.stripe.DiskIds {
+		if fragments.hasIndex(fragmentIndex) {
+			disks[diskID] = true
+		}
+	}
+}
+
+// countSpareFragments returns how many fragments beyond k remain without lost. Below 0, the stripe is unreadable.
+func (i inspection) countSpareFragments(lost fragmentSet) int {
+	return len(i.stripe.DiskIds) - lost.countFragments() - int(i.stripe.DataFragmentCount)
+}
+
+// checkScope selects the fragments to check.
+type checkScope struct {
+	// disks is nil for every disk.
+	disks      diskSet
+	verifyData bool
+}
+
+func (s checkScope) hasDisk(diskID uint32) bool { return s.disks == nil || s.disks[diskID] }
+
+// inspectStripes returns one inspection per stripe. A fragment may have been
+// deleted rightly since its stripe was read, so each finding is compared with
+// the shard afterwards: a dead stripe has none, and a moved one is checked again.
+func (r replica) inspectStripes(ctx context.Context, stripes []*protocol.Stripe, scope checkScope) ([]inspection, error) {
+	inspections := r.checkFragments(ctx, stripes, scope)
+	hasFinding := func(i inspection) bool { return i.damaged|i.unanswered != 0 }
+	if !slices.ContainsFunc(inspections, hasFinding) {
+		return inspections, ctx.Err()
+	}
+	if err := r.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	var movedIndexes []int
+	var movedStripes []*protocol.Stripe
+	for index, inspected := range inspections {
+		if !hasFinding(inspected) {
+			continue
+		}
+		switch present, err := r.findStripe(inspected.stripe); {
+		case err != nil:
+			return nil, err
+		case present == nil:
+			inspections[index] = inspection{stripe: inspected.stripe}
+		case !shard.HasSameLocations(present, inspected.stripe):
+			movedIndexes, movedStripes = append(movedIndexes, index), append(movedStripes, present)
+		default:
+			r.damagedFragments.Add(float64(inspected.damaged.countFragments()))
+		}
+	}
+	repeated, err := r.inspectStripes(ctx, movedStripes, scope)
+	for index, inspected := range repeated {
+		inspections[movedIndexes[index]] = inspected
+	}
+	return inspections, err
+}
+
+// fragmentReference names a fragment of one inspection.
+type fragmentReference struct {
+	inspection    *inspection
+	fragmentIndex int
+}
+
+func (r replica) checkFragments(ctx context.Context, stripes []*protocol.Stripe, scope checkScope) []inspection {
+	inspections, referencesByDisk := make([]inspection, len(stripes)), map[uint32][]fragmentReference{}
+	for index, stripe := range stripes {
+		inspections[index].stripe = stripe
+		for fragmentIndex, diskID := range stripe.DiskIds {
+			if scope.hasDisk(diskID) {
+				referencesByDisk[diskID] = append(referencesByDisk[diskID], fragmentReference{&inspections[index], fragmentIndex})
+			}
+		}
+	}
+	batchSize := protocol.MaxBatchFragments
+	if scope.verifyData {
+		batchSize = maxVerifiedFragments
+	}
+	var mutex sync.Mutex
+	var checks errgroup.Group
+	checks.SetLimit(maxConcurrentChecks)
+	for diskID, references := range referencesByDisk {
+		checks.Go(func() error {
+			isAnswering := true
+			for batch := range slices.Chunk(references, batchSize) {
+				var checksums []uint64
+				if isAnswering {
+					checksums = r.fetchChecksums(ctx, diskID, batch, scope.verifyData)
+					isAnswering = len(checksums) == len(batch)
+				}
+				mutex.Lock()
+				for index, reference := range batch {
+					if inspected := reference.inspection; !isAnswering {
+						inspected.unanswered |= 1 << reference.fragmentIndex
+					} else if checksums[index] != inspected.stripe.Checksums[reference.fragmentIndex] {
+						inspected.damaged |= 1 << reference.fragmentIndex
+					}
+				}
+				mutex.Unlock()
+			}
+			return nil
+		})
+	}
+	_ = checks.Wait() // A failure is recorded as unanswered fragments.
+	return inspections
+}
+
+// fetchChecksums returns nil if the disk does not answer.
+func (r replica) fetchChecksums(ctx context.Context, diskID uint32, references []fragmentReference, verifyData bool) []uint64 {
+	request, response := &protocol.CheckFragmentsRequest{DiskId: diskID, VerifyData: verifyData}, &protocol.CheckFragmentsResponse{}
+	for _, reference := range references {
+		fragmentID := reference.inspection.stripe.FragmentID(reference.fragmentIndex)
+		request.FragmentIds = append(request.FragmentIds, fragmentID[:]...)
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	for pool := r.options.Router.Pool(); ; {
+		topology := r.topology.Load()
+		address := topology.getAddress(diskID)
+		if address == "" {
+			r.options.Router.PromptRefresh()
+		} else {
+			// The map may be late in either direction, so only both hints together skip a disk.
+			if topology.health[diskID].isUnreachable && !pool.IsResponsive(address) {
+				return nil
+			}
+			_, err := pool.Call(ctx, address, rpc.Request{Method: protocol.Method_CHECK_FRAGMENTS, Message: request, Response: response})
+			if err == nil {
+				r.checkedFragments.Add(float64(len(references)))
+				return response.Checksums
+			}
+			if protocol.GetCode(err) != protocol.Code_OVERLOADED {
+				return nil
+			}
+		}
+		if async.Sleep(ctx, overloadBackoff) != nil {
+			return nil
+		}
+	}
+}

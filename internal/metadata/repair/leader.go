@@ -1,0 +1,88 @@
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+type diskSet map[uint32]bool
+
+// leader is the background work of one term. Its state is bounded by the number of disks.
+// The next leader finds it again in the index by disk and in the shard's recorded audits.
+type leader struct {
+	replica
+	ctx    context.Context
+	cancel context.CancelFunc
+	logger *slog.Logger
+	// The signals wake runCounts, runRounds and runPromptAudits.
+	countSignal, roundSignal, auditSignal chan struct{}
+	// A search for moved fragments is due while searchedEpoch, the map epoch that the last complete one
+	// was based on, is below diskChangeEpoch, at which a disk last failed, returned or was added.
+	searchedEpoch, diskChangeEpoch atomic.Uint64
+	rebalanceBackoff               rebalanceBackoff
+
+	mutex  sync.Mutex
+	report *protocol.RepairReport
+	// suspectDisks may lack fragments that the map says they have, so a count checks each of theirs.
+	suspectDisks    diskSet
+	cancelCount     context.CancelFunc
+	cancelRebalance context.CancelFunc
+	// isCountStale means that a disk's health has changed since the latest count began.
+	isCountStale bool
+	// activeRound is the latest round that was started. Either round may be nil.
+	activeRound, nextRound *round
+}
+
+func startLeader(r replica) *leader {
+	l := &leader{
+		replica: r, logger: r.options.Logger.With("shard", r.shardID),
+		countSignal:     make(chan struct{}, 1),
+		roundSignal:     make(chan struct{}, 1),
+		auditSignal:     make(chan struct{}, 1),
+		report:          &protocol.RepairReport{IsCountIncomplete: true},
+		suspectDisks:    diskSet{},
+		cancelCount:     func() {},
+		cancelRebalance: func() {},
+	}
+	l.ctx, l.cancel = context.WithCancel(r.ctx)
+	l.diskChangeEpoch.Store(r.topology.Load().view.Epoch())
+	r.workers.Go(l.runCounts)
+	r.workers.Go(l.runRounds)
+	r.workers.Go(l.runPromptAudits)
+	r.workers.Go(l.runIndexer)
+	return l
+}
+
+func (l *leader) handleChange(change topologyChange) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if change.isCountObsolete {
+		l.cancelCount()
+	}
+	if change.hasHealthChanged {
+		l.invalidateCountLocked()
+	}
+	if change.hasHealthChanged || change.hasReopenedDisk {
+		l.diskChangeEpoch.Store(l.topology.Load().view.Epoch())
+	}
+	async.Notify(l.auditSignal)
+}
+
+// logFailure logs err unless ctx or the term has ended.
+func (l *leader) logFailure(ctx context.Context, activity string, err error) {
+	if ctx.Err() == nil && l.checkTerm() == nil {
+		l.logger.Warn("background work failed and will be retried", "activity", activity, "error", err)
+	}
+}
+
+// updateReport calls update with the mutex held.
+func (l *leader) updateReport(update func(*protocol.RepairReport)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	update(l.report)
+}

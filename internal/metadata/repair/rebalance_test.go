@@ -1,0 +1,32 @@
+package repair
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+func TestRebalanceStartsOnlyForSignificantImbalance(t *testing.T) {
+	for name, test := range map[string]struct {
+		storedBytes                 []uint64
+		shouldStart, shouldContinue bool
+	}{
+		"empty disks":          {[]uint64{0, 0, 0, 0}, false, false},
+		"nearly empty disks":   {[]uint64{30, 50, 50, 70}, false, true},
+		"added disk":           {[]uint64{0, 10, 10, 10}, true, true},
+		"unequal, half full":   {[]uint64{400, 500, 500, 600}, true, true},
+		"within the threshold": {[]uint64{700, 800, 800, 900}, false, false},
+	} {
+		clusterMap := &protocol.ClusterMap{Nodes: []*protocol.Node{{Epoch: 1, Id: 1}}}
+		for index, storedBytes := range test.storedBytes {
+			disk := &protocol.Disk{Epoch: 1, Id: uint32(index + 1), NodeId: 1, CapacityBytes: 1000, StoredBytes: storedBytes}
+			clusterMap.Disks = append(clusterMap.Disks, disk)
+		}
+		topology := newTopology(clustermap.New(clusterMap))
+		require.Equal(t, test.shouldStart, topology.needsRebalance(false), name)
+		require.Equal(t, test.shouldContinue, topology.needsRebalance(true), name)
+	}
+}

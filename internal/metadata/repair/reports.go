@@ -1,0 +1,87 @@
+package repair
+
+import (
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// maxQueuedReports bounds the hints that wait for verification. The audit finds what a dropped one named.
+const maxQueuedReports = 1024
+
+type fragmentReport struct {
+	leader     *leader
+	diskID     uint32
+	fragmentID protocol.FragmentID
+}
+
+func (s *Service) handleReportFragments(call *rpc.Call, request *protocol.ReportFragmentsRequest) {
+	if err := s.queueReports(call.KeyID(), request); err != nil {
+		call.Fail(err)
+	} else {
+		call.Reply(nil)
+	}
+}
+
+func (s *Service) queueReports(keyID string, request *protocol.ReportFragmentsRequest) error {
+	if byteCount := len(request.FragmentIds); byteCount > maxQueuedReports*protocol.FragmentIDSize {
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "report has %d bytes of fragment IDs, the limit is %d fragments", byteCount, maxQueuedReports)
+	}
+	fragmentIDs, err := protocol.ParseFragmentIDs(request.FragmentIds)
+	if err != nil {
+		return err
+	}
+	for _, fragmentID := range fragmentIDs {
+		attemptID := fragmentID.AttemptID()
+		if err := s.options.Router.Authorize(keyID, attemptID.BucketID(), clustermap.Read); err != nil {
+			return err
+		}
+		shardID := attemptID.ShardID(s.topology.Load().view.Settings().ShardCount)
+		l := s.getLeader(shardID)
+		if l == nil {
+			status, _ := s.options.Host.GetStatus(shardID)
+			return protocol.NewNotLeaderError(shardID, status.LeaderNodeID)
+		}
+		err := l.queueReport(request.DiskId, fragmentID)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *leader) queueReport(diskID uint32, fragmentID protocol.FragmentID) error {
+	select {
+	case l.reports <- fragmentReport{leader: l, diskID: diskID, fragmentID: fragmentID}:
+		return nil
+	default:
+		return protocol.Errorf(protocol.Code_OVERLOADED, "%d fragment reports are already queued", maxQueuedReports)
+	}
+}
+
+func (s *Service) runReports() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case report := <-s.reports:
+			if err := report.leader.verifyReport(report); err != nil {
+				report.leader.logger.Debug("cannot verify a reported fragment", "fragment", report.fragmentID, "error", err)
+			}
+		}
+	}
+}
+
+// verifyReport repairs a fragment only if the shard references it and its own server finds it damaged.
+func (l *leader) verifyReport(report fragmentReport) error {
+	stripe, err := l.machine.FindStripe(l.options.Host.DB(), report.fragmentID.AttemptID())
+	fragmentIndex := report.fragmentID.Index()
+	if fragmentIndex >= len(stripe.GetDiskIds()) || stripe.DiskIds[fragmentIndex] != report.diskID || stripe.FragmentID(fragmentIndex) != report.fragmentID {
+		return err
+	}
+	inspections, err := l.inspectStripes(l.ctx, []*protocol.Stripe{stripe}, checkScope{disks: diskSet{report.diskID: true}, verifyData: true})
+	if err == nil {
+		l.handleDamage(l.ctx, inspections)
+	}
+	return err
+}

@@ -1,0 +1,171 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// A shard that was recovered from an old copy has lost the entries that moved fragments since. A moved fragment has
+// a new ID but its old checksum, which is seeded with its stripe and index. So a search collects the checksums of
+// the unavailable fragments, and joins them with every disk's list. See journal/majority-loss.md.
+
+const (
+	// maxSearchedFragments and maxConcurrentSearches bound the memory of a server's searches.
+	maxSearchedFragments  = 1 << 20
+	maxConcurrentSearches = 4
+)
+
+// movedFragment is a stored fragment with the checksum of an unavailable one.
+type movedFragment struct {
+	// missingID is the ID that the stripe references.
+	missingID, id protocol.FragmentID
+	diskID        uint32
+}
+
+// search is one batch of unavailable fragments.
+type search struct {
+	*leader
+	// missingIDs is keyed by checksum.
+	missingIDs map[uint64]protocol.FragmentID
+
+	foundMutex sync.Mutex
+	// found is keyed by the stripe's attempt ID.
+	found map[protocol.AttemptID][]movedFragment
+}
+
+func (r replica) hasUnconfirmedRecovery() bool {
+	return r.topology.Load().view.Group(r.shardID).HasUnconfirmedRecovery()
+}
+
+func (l *leader) isSearchDue() bool {
+	return l.hasUnconfirmedRecovery() && l.searchedEpoch.Load() < l.diskChangeEpoch.Load()
+}
+
+// adoptMovedFragments returns the number of stripes whose moved fragments it adopted.
+// Unless it fails, the next search waits for a change of the disks.
+func (l *leader) adoptMovedFragments(ctx context.Context, active *round) (stripeCount int, err error) {
+	if !l.isSearchDue() {
+		return 0, nil
+	}
+	err = l.searchSlots.Acquire(ctx, 1)
+	if err != nil {
+		return 0, err
+	}
+	defer l.searchSlots.Release(1)
+	s := &search{leader: l, missingIDs: map[uint64]protocol.FragmentID{}}
+	var batchErrors error
+	runBatch := func() {
+		count, err := s.findAndAdopt(ctx)
+		stripeCount += count
+		batchErrors = errors.Join(batchErrors, err)
+		clear(s.missingIDs)
+	}
+	_, err = l.scanStripes(ctx, func(records []shard.StripeRecord) error {
+		inspections, err := l.inspectStripes(ctx, listStripes(records), checkScope{disks: active.suspectDisks})
+		for _, inspected := range inspections {
+			s.addMissingFragments(l.topology.Load().evaluateStripe(inspected))
+		}
+		if len(s.missingIDs) >= maxSearchedFragments {
+			runBatch()
+		}
+		return err
+	})
+	if err == nil && len(s.missingIDs) > 0 {
+		runBatch()
+	}
+	err = errors.Join(err, batchErrors)
+	if err == nil {
+		l.searchedEpoch.Store(active.epoch)
+	}
+	return stripeCount, err
+}
+
+func (s *search) addMissingFragments(health stripeHealth) {
+	for fragmentIndex, checksum := range health.stripe.Checksums {
+		if (health.unavailable | health.unanswered).hasIndex(fragmentIndex) {
+			s.missingIDs[checksum] = health.stripe.FragmentID(fragmentIndex)
+		}
+	}
+}
+
+// findAndAdopt adopts what it finds even if some disks do not answer.
+func (s *search) findAndAdopt(ctx context.Context) (stripeCount int, err error) {
+	s.found = map[protocol.AttemptID][]movedFragment{}
+	var listings errgroup.Group
+	listings.SetLimit(maxConcurrentChecks)
+	for diskID, health := range s.topology.Load().health {
+		if !health.isUnreachable {
+			listings.Go(func() error { return s.searchDisk(ctx, diskID) })
+		}
+	}
+	listingError := listings.Wait()
+	group := &rebuildGroup{leader: s.leader, purpose: purposeAdoption}
+	for attemptID, fragments := range s.found {
+		err = group.startTask(ctx, priorityAdoption, func() error { return s.adoptFragments(attemptID, fragments) })
+		if err != nil {
+			break
+		}
+	}
+	stripeCount = group.waitForRebuilds()
+	if err == nil && stripeCount < len(s.found) {
+		err = fmt.Errorf("adopted the moved fragments of %d stripes, expected %d", stripeCount, len(s.found))
+	}
+	return stripeCount, errors.Join(listingError, err)
+}
+
+func (s *search) searchDisk(ctx context.Context, diskID uint32) error {
+	topology := s.topology.Load()
+	firstID := protocol.ComputeFirstFragmentID(topology.view.Group(s.shardID).GetRecovery().GetHorizonUnixMs())
+	for cursor := firstID[:]; len(cursor) > 0; {
+		page := &protocol.ListFragmentsResponse{}
+		pageCtx, cancel := context.WithTimeout(ctx, checkTimeout)
+		_, err := s.options.Router.Pool().Call(pageCtx, topology.getAddress(diskID), rpc.Request{
+			Method:   protocol.Method_LIST_FRAGMENTS,
+			Message:  &protocol.ListFragmentsRequest{DiskId: diskID, ShardId: s.shardID, Cursor: cursor},
+			Response: page,
+		})
+		cancel()
+		if err == nil {
+			err = s.matchPage(diskID, page)
+		}
+		if err != nil {
+			return fmt.Errorf("search disk %d for moved fragments: %w", diskID, err)
+		}
+		cursor = page.Cursor
+	}
+	return nil
+}
+
+func (s *search) matchPage(diskID uint32, page *protocol.ListFragmentsResponse) error {
+	ids, err := protocol.ParseFragmentIDs(page.FragmentIds)
+	if err != nil || len(ids) != len(page.Checksums) {
+		return fmt.Errorf("page has %d bytes of IDs for %d checksums", len(page.FragmentIds), len(page.Checksums))
+	}
+	for index, id := range ids {
+		missingID, isMissing := s.missingIDs[page.Checksums[index]]
+		// A search compares up to 2^50 pairs, so 64 bits of checksum alone could match by chance.
+		if !isMissing || id.Index() != missingID.Index() || id.AttemptID().KeyHash() != missingID.AttemptID().KeyHash() {
+			continue
+		}
+		stripe, err := s.machine.FindStripe(s.options.Host.DB(), missingID.AttemptID())
+		if err != nil {
+			return err
+		}
+		if stripe == nil {
+			continue
+		}
+		attemptID := protocol.AttemptID(stripe.AttemptId)
+		s.foundMutex.Lock()
+		s.found[attemptID] = append(s.found[attemptID], movedFragment{missingID: missingID, id: id, diskID: diskID})
+		s.foundMutex.Unlock()
+	}
+	return nil
+}

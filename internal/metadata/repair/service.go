@@ -1,0 +1,230 @@
+// Package repair keeps the stripes of the shards that a metadata server leads
+// complete and balanced. It decides what to move; storage servers move the bytes.
+// Nothing here affects safety: each move is a ReplaceFragments, which the shard fences.
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	leadershipPollInterval = 500 * time.Millisecond
+	// maxConcurrentScans bounds the processors that read pages of stripes.
+	maxConcurrentScans = 2
+)
+
+// Options configures a Service.
+type Options struct {
+	// Router must already have a map.
+	Router *routing.Router
+	Server *rpc.Server
+	Host   *multiraft.Host
+	// GetShard returns the state machine of a local replica, or nil.
+	GetShard   func(shardID uint32) *shard.Shard
+	WallClock  func() time.Time
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Service runs on every metadata server.
+type Service struct {
+	options  Options
+	ctx      context.Context
+	cancel   context.CancelFunc
+	topology atomic.Pointer[topology]
+	reports  chan fragmentReport
+
+	scanSlots          *semaphore.Weighted
+	searchSlots        *semaphore.Weighted
+	rebuildSlots       *semaphore.Weighted
+	rebuildLoad        serverLoad
+	promptAuditLimiter *rate.Limiter
+	indexLimiter       *rate.Limiter
+	// activeRepairCount counts the rebuilds below priorityMove that hold or await a slot.
+	activeRepairCount atomic.Int64
+
+	checkedFragments, damagedFragments, failedRebuilds prometheus.Counter
+	scannedStripes, digestedFragments                  prometheus.Counter
+	movedFragments, movedBytes                         *prometheus.CounterVec
+
+	// mutex guards leaders, and orders additions to workers before the cancellation of ctx.
+	mutex   sync.Mutex
+	leaders map[uint32]*leader
+	// workers counts the goroutines that use the database.
+	workers sync.WaitGroup
+}
+
+// Start registers the service's handlers and begins to follow the host's leaderships.
+func Start(options Options) *Service {
+	s := &Service{
+		options:            options,
+		reports:            make(chan fragmentReport, maxQueuedReports),
+		scanSlots:          semaphore.NewWeighted(maxConcurrentScans),
+		searchSlots:        semaphore.NewWeighted(maxConcurrentSearches),
+		rebuildSlots:       semaphore.NewWeighted(rebuildCapacity),
+		promptAuditLimiter: rate.NewLimiter(promptAuditFragmentsPerSecond, maxPageFragments),
+		indexLimiter:       rate.NewLimiter(maxIndexCommandsPerSecond, 1),
+		leaders:            map[uint32]*leader{},
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.topology.Store(newTopology(options.Router.View()))
+	s.registerMetrics()
+	rpc.HandleAsync(options.Server, protocol.Method_REPORT_FRAGMENTS, rpc.AccessKey, s.handleReportFragments)
+	rpc.Handle(options.Server, protocol.Method_CHECK_SHARD, rpc.AccessAdmin, s.handleCheckShard)
+	rpc.Handle(options.Server, protocol.Method_COMPARE_DIGESTS, rpc.AccessNode, s.handleCompareDigests)
+	loops := []func(){
+		s.runSupervisor, s.runReports, s.runIndexCompactor,
+		s.runContinuousAudit, s.runRebalancer, s.runDemoter,
+	}
+	for _, run := range loops {
+		s.workers.Go(run)
+	}
+	return s
+}
+
+func (s *Service) registerMetrics() {
+	factory := promauto.With(s.options.Registerer)
+	describe := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Name: "cpstore_metadata_repair_" + name + "_total", Help: help}
+	}
+	s.checkedFragments = factory.NewCounter(describe("checked_fragments", "Fragments that a storage server was asked about."))
+	s.damagedFragments = factory.NewCounter(describe("damage_findings", "Checks that found a referenced fragment missing or corrupt."))
+	s.failedRebuilds = factory.NewCounter(describe("failed_rebuilds", "Rebuilds that failed and will be retried."))
+	s.scannedStripes = factory.NewCounter(describe("scanned_stripes", "Rows of stripes that scans have read."))
+	s.digestedFragments = factory.NewCounter(describe("digested_fragments", "Fragments that were audited by digest."))
+	s.movedFragments = factory.NewCounterVec(describe("fragments", "Fragments stored in a new location."), []string{"purpose"})
+	s.movedFragments.WithLabelValues(purposeRepair) // The series exists before the first repair.
+	s.movedBytes = factory.NewCounterVec(describe("bytes", "Bytes of fragments stored in a new location."), []string{"purpose"})
+}
+
+// Close stops all work. Afterwards nothing reads the host's database.
+func (s *Service) Close() {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.workers.Wait()
+}
+
+// serveRequest runs a handler that reads the database. Close cancels it and waits for it.
+func (s *Service) serveRequest(
+	ctx context.Context, handle func(context.Context) (rpc.Message, error),
+) (rpc.Message, error) {
+	stoppingError := protocol.Errorf(protocol.Code_UNAVAILABLE, "the repair service is stopping")
+	s.mutex.Lock()
+	if s.ctx.Err() != nil {
+		s.mutex.Unlock()
+		return nil, stoppingError
+	}
+	s.workers.Add(1)
+	s.mutex.Unlock()
+	defer s.workers.Done()
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer context.AfterFunc(s.ctx, cancel)()
+	defer cancel()
+	response, err := handle(ctx)
+	if s.ctx.Err() != nil {
+		return nil, stoppingError
+	}
+	return response, err
+}
+
+func (s *Service) validateShardID(shardID uint32) error {
+	shardCount := s.topology.Load().view.Settings().ShardCount
+	if shardID >= shardCount {
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"shard ID %d is not below shard_count %d", shardID, shardCount)
+	}
+	return nil
+}
+
+// GetReport returns the repair state of a shard, which is incomplete unless this server leads it.
+func (s *Service) GetReport(shardID uint32) *protocol.RepairReport {
+	l := s.getLeader(shardID)
+	if l == nil {
+		return &protocol.RepairReport{IsCountIncomplete: true}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.report.IsSearching = l.report.DegradedStripeCount > 0 && l.isSearchDue()
+	return l.report.CloneVT()
+}
+
+func (s *Service) getLeader(shardID uint32) *leader {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.leaders[shardID]
+}
+
+func (s *Service) listLeaders() []*leader {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Values(s.leaders))
+}
+
+func (s *Service) runSupervisor() {
+	mapChanges, unsubscribe := s.options.Router.Subscribe()
+	defer unsubscribe()
+	ticker := time.NewTicker(leadershipPollInterval)
+	defer ticker.Stop()
+	for {
+		s.updateTopology()
+		s.updateLeaders()
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-mapChanges:
+		case <-ticker.C:
+		}
+	}
+}
+
+func (s *Service) updateTopology() {
+	previous, view := s.topology.Load(), s.options.Router.View()
+	if view.Epoch() == previous.view.Epoch() {
+		return
+	}
+	current := newTopology(view)
+	s.topology.Store(current)
+	change := compareTopologies(previous, current)
+	for _, l := range s.listLeaders() {
+		l.handleChange(change)
+	}
+}
+
+// updateLeaders gives each term of leadership its own leader.
+func (s *Service) updateLeaders() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for shardID, l := range s.leaders {
+		if l.checkTerm() != nil {
+			l.cancel()
+			delete(s.leaders, shardID)
+		}
+	}
+	for shardID := range s.topology.Load().view.Settings().ShardCount {
+		if s.leaders[shardID] != nil {
+			continue
+		}
+		if replica, err := s.findLedReplica(shardID); err == nil {
+			s.leaders[shardID] = startLeader(replica)
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package repair
+
+import (
+	"context"
+	"maps"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// A count checks every fragment of a suspect disk. It records the set of those disks in the shard's log before
+// and after its scan, so the next leader continues their repair without an audit.
+
+// loadSuspects waits until the entries of earlier terms are applied, and adopts the suspect disks that they recorded.
+func (l *leader) loadSuspects() {
+	for (l.confirmLeadership(l.ctx) != nil) && (l.ctx.Err() == nil) {
+		_ = async.Sleep(l.ctx, leadershipPollInterval)
+	}
+	disks := diskSet{}
+	for diskID, audit := range l.machine.GetStats().DiskAudits {
+		if audit.IsSuspect {
+			disks[diskID] = true
+		}
+	}
+	// After a recovery any fragment may have moved, so the first count checks them all.
+	if l.hasUnconfirmedRecovery() {
+		for diskID := range l.topology.Load().health {
+			disks[diskID] = true
+		}
+	}
+	l.addSuspects(disks)
+}
+
+// addSuspects has disks checked by the next count.
+func (l *leader) addSuspects(disks diskSet) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	maps.Copy(l.suspectDisks, disks)
+}
+
+// markSuspect is addSuspects that also starts a count.
+func (l *leader) markSuspect(disks diskSet) {
+	l.addSuspects(disks)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.invalidateCountLocked()
+}
+
+// takeReachableSuspects removes the reachable disks from suspectDisks and returns them. Only a count calls it.
+func (l *leader) takeReachableSuspects() diskSet {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	taken := diskSet{}
+	topology := l.topology.Load()
+	for diskID := range l.suspectDisks {
+		if !topology.health[diskID].isUnreachable {
+			taken[diskID] = true
+			delete(l.suspectDisks, diskID)
+		}
+	}
+	return taken
+}
+
+// recountRenewedSuspectsLocked invalidates a count that found only countedDisks suspect, if an audit has meanwhile
+// found damage on another reachable one. The count may already have passed that fragment.
+func (l *leader) recountRenewedSuspectsLocked(countedDisks diskSet) {
+	health := l.topology.Load().health
+	for diskID := range l.suspectDisks {
+		if !countedDisks[diskID] && !health[diskID].isUnreachable {
+			l.invalidateCountLocked()
+			return
+		}
+	}
+}
+
+// listClearedDisks returns the disks that are suspect only in the log. No count may be scanning.
+func (l *leader) listClearedDisks() (diskIDs []uint32) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for diskID, audit := range l.machine.GetStats().DiskAudits {
+		if audit.IsSuspect && !l.suspectDisks[diskID] {
+			diskIDs = append(diskIDs, diskID)
+		}
+	}
+	return diskIDs
+}
+
+// recordAudits adds the unrecorded suspect disks to record, and proposes it unless it is empty.
+func (l *leader) recordAudits(ctx context.Context, record *protocol.RecordAudits) error {
+	stats := l.machine.GetStats()
+	l.mutex.Lock()
+	for diskID := range l.suspectDisks {
+		if !stats.DiskAudits[diskID].IsSuspect && (stats.FencedDisks[diskID] != protocol.State_STATE_REMOVED) {
+			record.SuspectDiskIds = append(record.SuspectDiskIds, diskID)
+		}
+	}
+	l.mutex.Unlock()
+	if (record.SizeVT() == 0) || (l.topology.Load().view.Settings().Revision < protocol.Revision1) {
+		return nil
+	}
+	// A record that is based on an earlier term could clear a disk that a later leader has found suspect.
+	err := l.checkTerm()
+	if err != nil {
+		return err
+	}
+	return l.proposeCommand(ctx, &protocol.Command{Operation: &protocol.Command_RecordAudits{RecordAudits: record}})
+}

@@ -1,0 +1,179 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// isProbe reports a commit without content. It returns the recorded outcome or
+// records a failed precondition; otherwise its outcome has kind UNRECORDED.
+func isProbe(commit *protocol.Commit) bool {
+	return commit.Object.Size > 0 && commit.Stripe == nil && len(commit.UploadId) == 0 && len(commit.InlineData) == 0
+}
+
+// getVersion returns the current version of a key, or nil.
+func (r *reader) getVersion(bucketID uint32, key string) *row.Version {
+	version := &row.Version{}
+	if !r.getRow(r.makeVersionKey(bucketID, key), version) {
+		return nil
+	}
+	return version
+}
+
+func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
+	write := t.locateWrite(t.command.BucketId, t.command.Key, commit.Write)
+	fingerprint := computeFingerprint(commit.Object, commit.Condition)
+	if isDecided, err := t.replayOutcome(write, fingerprint); err != nil {
+		return err
+	} else if isDecided {
+		t.releaseStagedContent(commit)
+		return nil
+	}
+	completion, err := t.checkContent(commit)
+	if err != nil {
+		return err
+	}
+	previous := t.getVersion(t.command.BucketId, t.command.Key)
+	switch {
+	case !commit.Condition.IsMet(previous.GetObject()) || t.violatesWriteOnce(previous):
+		t.recordOutcome(write, fingerprint, t.addReceipt(newFailedOutcome(previous), commit))
+		t.releaseStagedContent(commit)
+	case isProbe(commit):
+		t.result.Outcome = &protocol.Outcome{PreviousVersion: previous.GetObject().GetVersion()}
+	default:
+		t.replaceVersion(previous, t.acceptContent(commit, completion))
+		t.recordOutcome(write, fingerprint, t.addReceipt(t.newCommittedOutcome(previous), commit))
+	}
+	return nil
+}
+
+// addReceipt returns outcome with the commit's receipt. Replicas of revision 0 record none.
+func (t *transaction) addReceipt(outcome *protocol.Outcome, commit *protocol.Commit) *protocol.Outcome {
+	if t.command.Revision >= protocol.Revision1 {
+		outcome.Receipt = commit.Receipt
+	}
+	return outcome
+}
+
+// checkContent fences a commit. For an upload it returns the parts to install.
+func (t *transaction) checkContent(commit *protocol.Commit) (*completion, *protocol.Error) {
+	if err := t.checkBucket(); err != nil {
+		return nil, err
+	}
+	if commit.Stripe != nil {
+		return nil, t.fenceAttempt(commit.Stripe.AttemptId, commit.Stripe.DiskIds)
+	}
+	if len(commit.UploadId) > 0 {
+		return t.checkCompletion(commit)
+	}
+	return nil, nil
+}
+
+// acceptContent takes ownership of the commit's staged data and returns the new version.
+func (t *transaction) acceptContent(commit *protocol.Commit, completion *completion) *row.Version {
+	object := commit.Object
+	object.Version, object.ModifiedUnixMs, object.WriteId = t.index, t.command.LeaderUnixMs, commit.Write.Id
+	version := &row.Version{Object: object, InlineData: commit.InlineData, Stripe: commit.Stripe}
+	if commit.Stripe != nil {
+		t.saveAttempt(&row.Attempt{Stripe: commit.Stripe, Key: t.command.Key})
+	}
+	if completion != nil {
+		t.completeUpload(completion, version)
+	}
+	return version
+}
+
+// releaseStagedContent frees the data of a commit whose write is decided. Data
+// that a version owns is not affected, and a multipart upload can be committed again.
+func (t *transaction) releaseStagedContent(commit *protocol.Commit) {
+	if commit.Stripe != nil {
+		t.abortAttempt(commit.Stripe.AttemptId)
+	}
+	if len(commit.UploadId) > 0 {
+		if upload := t.getUpload(t.command.BucketId, t.command.Key, commit.UploadId); upload != nil && !upload.Upload.IsMultipart {
+			t.abortUpload(t.command.BucketId, upload)
+		}
+	}
+}
+
+func (t *transaction) makeTombstoneKey() rowKey {
+	return t.makeKey(tableTombstones).addUint32(t.command.BucketId).addString(t.command.Key)
+}
+
+func (t *transaction) violatesWriteOnce(previous *row.Version) bool {
+	return t.command.IsWriteOnce && (previous != nil || t.getRow(t.makeTombstoneKey(), nil))
+}
+
+func (t *transaction) applyDelete(deletion *protocol.Delete) *protocol.Error {
+	write := t.locateWrite(t.command.BucketId, t.command.Key, deletion.Write)
+	fingerprint := computeFingerprint(nil, deletion.Condition)
+	if isDecided, err := t.replayOutcome(write, fingerprint); isDecided || err != nil {
+		return err
+	}
+	if err := t.checkBucket(); err != nil {
+		return err
+	}
+	previous := t.getVersion(t.command.BucketId, t.command.Key)
+	if !deletion.Condition.IsMet(previous.GetObject()) {
+		t.recordOutcome(write, fingerprint, newFailedOutcome(previous))
+		return nil
+	}
+	if previous != nil {
+		t.replaceVersion(previous, nil)
+		if t.command.IsWriteOnce {
+			t.setBytes(t.makeTombstoneKey(), nil)
+		}
+	}
+	t.recordOutcome(write, fingerprint, t.newCommittedOutcome(previous))
+	return nil
+}
+
+// replaceVersion changes the command's key from previous to next. Either may be nil.
+func (t *transaction) replaceVersion(previous, next *row.Version) {
+	key := t.makeVersionKey(t.command.BucketId, t.command.Key)
+	if next == nil {
+		t.deleteRow(key)
+	} else {
+		t.setRow(key, next)
+		t.changedKeys = append(t.changedKeys, ChangedKey{BucketID: t.command.BucketId, Key: t.command.Key, Version: t.index})
+	}
+	if previous != nil {
+		t.retireVersion(previous)
+	}
+	t.updateCounters(previous.GetObject(), next.GetObject())
+}
+
+func newFailedOutcome(previous *row.Version) *protocol.Outcome {
+	return &protocol.Outcome{Kind: protocol.OutcomeKind_OUTCOME_KIND_PRECONDITION_FAILED, PreviousVersion: previous.GetObject().GetVersion()}
+}
+
+func (t *transaction) newCommittedOutcome(previous *row.Version) *protocol.Outcome {
+	return &protocol.Outcome{
+		Kind:            protocol.OutcomeKind_OUTCOME_KIND_COMMITTED,
+		Version:         t.index,
+		PreviousVersion: previous.GetObject().GetVersion(),
+		ModifiedUnixMs:  t.command.LeaderUnixMs,
+	}
+}
+
+func (t *transaction) applySetTags(request *protocol.SetTags) *protocol.Error {
+	version := t.getVersion(t.command.BucketId, t.command.Key)
+	if version == nil {
+		return cmp.Or(t.checkBucket(), newAbsentKeyError(t.command.Key))
+	}
+	if version.Object.Version == request.Version {
+		if version.TagsRevision == request.TagsRevision {
+			version.Object.Tags = request.Tags
+			version.TagsRevision++
+			t.setRow(t.makeVersionKey(t.command.BucketId, t.command.Key), version)
+		}
+		if bytes.Equal(version.Object.Tags, request.Tags) {
+			return nil
+		}
+	}
+	return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "key has version %d and tags revision %d, expected %d and %d",
+		version.Object.Version, version.TagsRevision, request.Version, request.TagsRevision)
+}

@@ -1,0 +1,143 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Garbage is keyed by (slot, version), where a slot is shard time rounded down.
+// The rounding lets ExtendRead find a version by probing each slot, so an
+// overwrite needs no index row.
+const slotsPerLease = 256
+
+func (t *transaction) computeSlotWidthMs() uint64 {
+	return t.state.ReadLeaseMs/slotsPerLease + 1
+}
+
+// computeGarbageDelayMs is the read lease rule: the shard time for which a slot is retained.
+// The margin covers the slot's width, the part of one tick that precedes the
+// overwrite, and a sixteenth of the lease for requests in transit and clock drift.
+func (t *transaction) computeGarbageDelayMs() uint64 {
+	return t.state.ReadLeaseMs + t.computeSlotWidthMs() + MaxTickElapsedMs + t.state.ReadLeaseMs/16
+}
+
+func (t *transaction) computeCurrentSlot() uint64 {
+	return t.state.ShardTimeMs - t.state.ShardTimeMs%t.computeSlotWidthMs()
+}
+
+func (t *transaction) makeGarbageKey(slot, id uint64) rowKey {
+	return t.makeKey(tableGarbage).addUint64(slot).addUint64(id)
+}
+
+// queueGarbage starts a read lease. id is a version, or the log index of a replacement.
+func (t *transaction) queueGarbage(id uint64, garbage *row.Garbage) {
+	t.setRow(t.makeGarbageKey(t.computeCurrentSlot(), id), garbage)
+}
+
+func (t *transaction) makeScope() []byte {
+	return make(rowKey, 0, 12).addScope(t.command.BucketId, t.command.Key)
+}
+
+func (t *transaction) retireVersion(version *row.Version) {
+	t.queueGarbage(version.Object.Version, &row.Garbage{Version: version, Scope: t.makeScope()})
+}
+
+func (t *transaction) applyExtendRead(extend *protocol.ExtendRead) *protocol.Error {
+	if err := t.checkReadAccess(extend); err != nil {
+		return err
+	}
+	version := t.getVersion(t.command.BucketId, t.command.Key)
+	if version == nil || version.Object.Version != extend.Version {
+		if version = t.takeRetiredVersion(extend.Version); version == nil {
+			return protocol.Errorf(protocol.Code_READ_LEASE_EXPIRED, "version %d of key %q is no longer retained", extend.Version, t.command.Key)
+		}
+		if version.Stripe != nil {
+			version.Stripe = t.getAttempt(version.Stripe.AttemptId).GetStripe()
+		}
+		t.retireVersion(version)
+	}
+	t.result.Lookup = t.readRange(version, extend.Offset, extend.Length)
+	return nil
+}
+
+// takeRetiredVersion removes and returns a superseded version of the command's key, if its slot is not yet due.
+func (t *transaction) takeRetiredVersion(versionNumber uint64) *row.Version {
+	widthMs, firstSlot := t.computeSlotWidthMs(), t.subtractFromShardTime(t.computeGarbageDelayMs())
+	for slot := t.computeCurrentSlot(); slot >= firstSlot; slot -= widthMs {
+		key, garbage := t.makeGarbageKey(slot, versionNumber), &row.Garbage{}
+		if t.getRow(key, garbage) && bytes.Equal(garbage.Scope, t.makeScope()) {
+			t.deleteRow(key)
+			return garbage.Version
+		}
+		if slot == 0 {
+			break
+		}
+	}
+	return nil
+}
+
+// collectGarbage queues the deletion of the garbage whose read lease has passed.
+func (t *transaction) collectGarbage() {
+	end := rowKey{}.addUint64(t.subtractFromShardTime(t.computeGarbageDelayMs()))
+	t.processQueue(queueGarbage, end, func(position, value []byte, budget *int) bool {
+		garbage := &row.Garbage{}
+		t.decodeRow(position, value, garbage)
+		slot, id := binary.BigEndian.Uint64(position), binary.BigEndian.Uint64(position[8:])
+		switch stripe := garbage.Version.GetStripe(); {
+		case garbage.Version == nil:
+			t.queueRetiredCopyDeletion(garbage.AttemptId, id)
+		case garbage.Version.ContentId != 0:
+			t.queueRelease(garbage.Version.ContentId, nil)
+		case stripe == nil:
+		case slot < t.state.StaleGarbageMs || len(stripe.Replacements) > 0:
+			*budget -= t.queueAttemptDeletion(t.getAttempt(stripe.AttemptId))
+		default:
+			// Repair never touched the stripe, so its attempt row need not be read.
+			*budget -= t.queueAttemptDeletion(&row.Attempt{Stripe: stripe})
+		}
+		return true
+	})
+}
+
+// queueRelease schedules the deletion of one part or, if partID is nil, a whole content. Ticks do the work per stripe.
+func (t *transaction) queueRelease(contentID uint64, partID []byte) {
+	t.setBytes(t.makeReleaseKey(contentID).addBytes(partID), nil)
+}
+
+func (t *transaction) makeReleaseKey(contentID uint64) rowKey {
+	return t.makeKey(tableReleases).addUint64(t.index).addUint64(contentID)
+}
+
+// processReleases must be a tick's last producer or consumer of releases, so that the cursor passes none.
+func (t *transaction) processReleases() {
+	t.processQueue(queueReleases, rowKey{}.addUint64(t.index+1), func(position, value []byte, budget *int) bool {
+		contentID, partID := binary.BigEndian.Uint64(position[8:]), position[16:]
+		if contentID == refusedContentID {
+			stripe := &protocol.Stripe{}
+			isDecoded := t.decodeRow(position, value, stripe)
+			if isDecoded {
+				t.queueStripeDeletion(stripe)
+			}
+			return true
+		}
+		rows := t.makeContentKey(contentID, sectionStripes).addBytes(partID)
+		for key, attemptID := range t.scanRange(slices.Concat(rows, t.state.ReleasePosition), rows.computeEnd()) {
+			if *budget <= 0 {
+				t.state.ReleasePosition = slices.Clone(key[len(rows):])
+				return false
+			}
+			*budget--
+			*budget -= t.queueAttemptDeletion(t.getAttempt(attemptID))
+		}
+		t.state.ReleasePosition = nil
+		if len(partID) == 0 {
+			rows = t.makeKey(tableContents).addUint64(contentID)
+		}
+		t.deleteRange(rows, rows.computeEnd())
+		return true
+	})
+}

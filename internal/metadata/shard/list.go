@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// ObjectIterator walks one state of a bucket's keys in byte order. It starts
+// unpositioned. Its results are complete only if Close returns nil.
+type ObjectIterator struct {
+	reader
+	iterator *pebble.Iterator
+	bucket   rowKey
+}
+
+// NewObjectIterator returns an iterator over the keys that begin with prefix.
+func (s *Shard) NewObjectIterator(db *pebble.DB, bucketID uint32, prefix string) (*ObjectIterator, error) {
+	i := &ObjectIterator{reader: reader{keyspace: s.keyPrefix, source: db}, bucket: s.keyPrefix.makeVersionKey(bucketID, "")}
+	if _, err := s.checkQueriedBucket(bucketID); err != nil {
+		return nil, err
+	}
+	start := i.makeVersionKey(bucketID, prefix)
+	if i.iterator = i.openIterator(start, start.computeEnd()); i.err != nil {
+		return nil, i.err
+	}
+	return i, nil
+}
+
+// SeekGE moves to the first key at or above start, and reports whether there is one.
+func (i *ObjectIterator) SeekGE(start []byte) bool {
+	return i.iterator.SeekGE(slices.Concat(i.bucket, start))
+}
+
+// Next moves to the next key, and reports whether there is one.
+func (i *ObjectIterator) Next() bool { return i.iterator.NextPrefix() }
+
+// Key returns the current key, which is valid until the iterator moves.
+func (i *ObjectIterator) Key() []byte { return i.iterator.Key()[len(i.bucket):] }
+
+// Object returns the current version, without attributes and tags.
+func (i *ObjectIterator) Object() *protocol.Object {
+	version := &row.Version{Object: &protocol.Object{}}
+	value, err := i.iterator.ValueAndErr()
+	i.recordError(err)
+	i.decodeRow(i.iterator.Key(), value, version)
+	version.Object.Attributes, version.Object.Tags = nil, nil
+	return version.Object
+}
+
+// Close releases the iterator and returns its first error.
+func (i *ObjectIterator) Close() error { return cmp.Or(i.err, i.iterator.Close()) }
+
+// ListUploads returns this shard's first limit multipart uploads, without attributes and tags.
+// It ignores shard_ids.
+func (s *Shard) ListUploads(db *pebble.DB, request *protocol.ListUploadsRequest) (*protocol.ListUploadsResponse, error) {
+	return runQuery(s, db, func(r *reader) (*protocol.ListUploadsResponse, error) {
+		deletionIndex, err := s.checkQueriedBucket(request.BucketId)
+		if err != nil {
+			return nil, err
+		}
+		prefix := r.makeKey(tableUploads).addUint32(request.BucketId).addEscaped(request.Prefix)
+		start := r.makeUploadKey(request.BucketId, request.AfterKey, request.AfterUploadId).computeEnd()
+		if bytes.Compare(start, prefix) < 0 {
+			start = prefix
+		}
+		response := &protocol.ListUploadsResponse{}
+		for key, value := range r.scanRange(start, prefix.computeEnd()) {
+			upload := &row.Upload{}
+			if !r.decodeRow(key, value, upload) || !upload.Upload.IsMultipart || (upload.ContentId < deletionIndex) {
+				continue
+			}
+			if response.IsTruncated = len(response.Uploads) == int(min(request.Limit, protocol.MaxListEntries)); response.IsTruncated {
+				break
+			}
+			upload.Upload.Attributes, upload.Upload.Tags = nil, nil
+			response.Uploads = append(response.Uploads, upload.Upload)
+		}
+		return response, nil
+	})
+}
+
+// ListParts returns an open upload and a page of its finished parts.
+func (s *Shard) ListParts(db *pebble.DB, request *protocol.ListPartsRequest) (*protocol.ListPartsResponse, error) {
+	return runSnapshotQuery(s, db, func(r *reader) (*protocol.ListPartsResponse, error) {
+		deletionIndex, err := s.checkQueriedBucket(request.BucketId)
+		if err != nil {
+			return nil, err
+		}
+		upload := r.getUpload(request.BucketId, request.Key, request.UploadId)
+		if (upload == nil) || (upload.ContentId < deletionIndex) {
+			return nil, newUploadNotFoundError(request.UploadId)
+		}
+		response := &protocol.ListPartsResponse{Upload: upload.Upload}
+		start := r.makeContentKey(upload.ContentId, sectionPartNumbers).addUint32(request.AfterNumber).computeEnd()
+		for key, value := range r.scanRange(start, r.makeContentKey(upload.ContentId, sectionPartNumbers).computeEnd()) {
+			if response.IsTruncated = len(response.Parts) == int(request.Limit); response.IsTruncated {
+				break
+			}
+			part := &protocol.Part{}
+			r.decodeRow(key, value, part)
+			response.Parts = append(response.Parts, part)
+		}
+		return response, nil
+	})
+}

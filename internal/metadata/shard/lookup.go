@@ -1,0 +1,99 @@
+package shard
+
+import (
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Lookup returns the current version of a key with the stripes that overlap the
+// requested range; a range beyond the end has none. It ignores wait_ms and after_version.
+func (s *Shard) Lookup(db *pebble.DB, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+	// Most lookups read one row, and need no snapshot.
+	response, err := runQuery(s, db, func(r *reader) (*protocol.LookupResponse, error) { return s.lookUpKey(r, request, false) })
+	if response != nil || err != nil {
+		return response, err
+	}
+	return runSnapshotQuery(s, db, func(r *reader) (*protocol.LookupResponse, error) { return s.lookUpKey(r, request, true) })
+}
+
+// LookupCached is Lookup without any access to the database. It returns nil, nil if the cache does not suffice.
+func (s *Shard) LookupCached(request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+	r := s.newCacheReader()
+	response, err := s.lookUpKey(&r, request, false)
+	if r.err != nil {
+		return nil, nil //nolint:nilerr // The caller falls back to Lookup, which reports a real error.
+	}
+	return response, err
+}
+
+// lookUpKey returns nil, nil if the response needs several rows and r is not a snapshot.
+func (s *Shard) lookUpKey(r *reader, request *protocol.LookupRequest, isSnapshot bool) (*protocol.LookupResponse, error) {
+	version := r.getVersion(request.BucketId, request.Key)
+	switch {
+	case r.err != nil:
+		return nil, r.err
+	case version == nil:
+		if _, err := s.checkQueriedBucket(request.BucketId); err != nil {
+			return nil, err
+		}
+		return nil, newAbsentKeyError(request.Key)
+	case !isSnapshot && version.ContentId != 0 && (request.Length > 0 || request.IncludeParts):
+		return nil, nil
+	}
+	response := r.readRange(version, request.Offset, request.Length)
+	if request.IncludeParts && version.Object.PartCount > 0 && version.ContentId != 0 {
+		for key, value := range r.scanPrefix(r.makeContentKey(version.ContentId, sectionExtents)) {
+			part := &protocol.Part{}
+			r.decodeRow(key, value, part)
+			response.Parts = append(response.Parts, part)
+		}
+	}
+	return response, nil
+}
+
+func newAbsentKeyError(key string) *protocol.Error {
+	return protocol.Errorf(protocol.Code_NOT_FOUND, "key %q does not exist", key)
+}
+
+func (r *reader) readRange(version *row.Version, offset, length uint64) *protocol.LookupResponse {
+	response := &protocol.LookupResponse{Object: version.Object, TagsRevision: version.TagsRevision}
+	if length == 0 {
+		return response
+	}
+	response.InlineData = version.InlineData
+	switch size := version.Object.Size; {
+	case offset >= size:
+	case version.Stripe != nil:
+		response.Stripes = []*protocol.Stripe{version.Stripe}
+	case version.ContentId != 0:
+		response.Stripes = r.readStripes(version.ContentId, offset, offset+min(length, size-offset))
+	}
+	return response
+}
+
+// readStripes returns the first MaxLookupStripes stripes that overlap [offset, endOffset) of a committed content.
+func (r *reader) readStripes(contentID, offset, endOffset uint64) (stripes []*protocol.Stripe) {
+	extents := r.makeContentKey(contentID, sectionExtents)
+	for key, value := range r.scanRange(r.makeContentKey(contentID, sectionExtents).addUint64(offset+1), extents.computeEnd()) {
+		part := &protocol.Part{}
+		r.decodeRow(key, value, part)
+		partOffset := binary.BigEndian.Uint64(key[len(extents):]) - part.Size
+		for _, attemptID := range r.scanRange(r.makeStripeBounds(contentID, part.PartId, offset-min(offset, partOffset))) {
+			stripe := r.getAttempt(attemptID).GetStripe()
+			if stripe == nil {
+				r.recordError(protocol.Errorf(protocol.Code_INTERNAL, "content %d references attempt %x, which has no row", contentID, attemptID))
+				return nil
+			}
+			stripe.Offset += partOffset
+			stripes = append(stripes, stripe)
+			if stripe.Offset+uint64(stripe.Size) >= endOffset || len(stripes) == protocol.MaxLookupStripes {
+				return stripes
+			}
+		}
+	}
+	return stripes
+}

@@ -1,0 +1,153 @@
+package shard
+
+import (
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// writeRecord locates the outcome row of one write ID.
+type writeRecord struct {
+	id           []byte
+	key          rowKey
+	issuedUnixMs int64
+	// isV7 means that the row's key begins with its issue time. Other rows need an expiry row.
+	isV7 bool
+}
+
+func (p keyspace) locateWrite(bucketID uint32, key string, write *protocol.Write) writeRecord {
+	issuedUnixMs, isV7 := protocol.ParseUUIDv7Time(write.Id)
+	table := tableOutcomesV7
+	if !isV7 {
+		table, issuedUnixMs = tableOutcomesV8, write.IssuedUnixMs
+	}
+	return writeRecord{id: write.Id, key: p.makeKey(table).addBytes(write.Id).addScope(bucketID, key), issuedUnixMs: issuedUnixMs, isV7: isV7}
+}
+
+// computeFingerprint identifies what a write does, apart from where its bytes are. object is nil for a delete.
+func computeFingerprint(object *protocol.Object, condition *protocol.Condition) uint64 {
+	encoded := make([]byte, 0, 128)
+	for _, flag := range []bool{object != nil, condition.GetIfAbsent(), condition.GetIfExists()} {
+		if encoded = append(encoded, 0); flag {
+			encoded[len(encoded)-1] = 1
+		}
+	}
+	encoded = binary.BigEndian.AppendUint64(encoded, object.GetSize())
+	encoded = binary.BigEndian.AppendUint64(encoded, condition.GetIfVersion())
+	for _, field := range []string{string(object.GetChecksum()), condition.GetIfEtag(), condition.GetIfNotEtag()} {
+		encoded = append(append(encoded, byte(len(field))), field...)
+	}
+	return xxh3.Hash(encoded)
+}
+
+func newWriteExpiredError(write writeRecord) *protocol.Error {
+	return protocol.Errorf(protocol.Code_WRITE_ID_EXPIRED, "write ID %x was issued at Unix time %d ms, before the retention period, so its outcome is unknown", write.id, write.issuedUnixMs)
+}
+
+// findOutcome returns the recorded outcome, or nil if the write may still be decided.
+func (t *transaction) findOutcome(write writeRecord) (*row.Outcome, *protocol.Error) {
+	if write.issuedUnixMs < t.computeOldestWriteMs() {
+		return nil, newWriteExpiredError(write)
+	}
+	futureError := t.checkIssueTime("write", write.id, write.issuedUnixMs)
+	if write.isV7 && !t.recentWrites.mayHaveRow(write.id) {
+		return nil, futureError
+	}
+	recorded := &row.Outcome{}
+	if !t.getRow(write.key, recorded) {
+		return nil, futureError
+	}
+	if !write.isV7 && write.issuedUnixMs > recorded.IssuedUnixMs && futureError == nil {
+		// A duplicate of this retry passes the horizon for longer than the first request does.
+		t.deleteRow(t.makeExpiryKey(write, recorded.IssuedUnixMs))
+		t.recordOutcome(write, recorded.Fingerprint, recorded.Outcome)
+	}
+	return recorded, nil
+}
+
+// replayOutcome sets the result to the write's recorded outcome, if it has one.
+func (t *transaction) replayOutcome(write writeRecord, fingerprint uint64) (isDecided bool, _ *protocol.Error) {
+	recorded, err := t.findOutcome(write)
+	if recorded == nil {
+		return false, err
+	}
+	if recorded.Outcome.GetKind() != protocol.OutcomeKind_OUTCOME_KIND_ABORTED && recorded.Fingerprint != fingerprint {
+		return false, protocol.Errorf(protocol.Code_WRITE_ID_CONFLICT, "write ID %x was used with another operation, content or condition", write.id)
+	}
+	t.result.Outcome = recorded.Outcome
+	return true, nil
+}
+
+// recordOutcome makes outcome the permanent result of the write.
+func (t *transaction) recordOutcome(write writeRecord, fingerprint uint64, outcome *protocol.Outcome) {
+	t.result.Outcome = outcome
+	recorded := &row.Outcome{Outcome: outcome, Fingerprint: fingerprint}
+	if write.isV7 {
+		t.recentWrites.addID(write.id)
+	} else {
+		recorded.IssuedUnixMs = write.issuedUnixMs
+		if t.getRevision() >= protocol.Revision1 {
+			// A retry may carry a new issue time, so the row must last for the retention period from now,
+			// however far behind the writer's clock is.
+			recorded.IssuedUnixMs = max(write.issuedUnixMs, t.state.ClockUnixMs)
+		}
+		t.setBytes(t.makeExpiryKey(write, recorded.IssuedUnixMs), nil)
+	}
+	t.setRow(write.key, recorded)
+}
+
+func (t *transaction) makeExpiryKey(write writeRecord, issuedUnixMs int64) rowKey {
+	return t.makeKey(tableOutcomeExpiries).addUnixMilli(issuedUnixMs).addBytes(t.trimTable(write.key))
+}
+
+// expireOutcomes drops the UUIDv8 outcomes below the horizon.
+func (t *transaction) expireOutcomes() {
+	t.processQueue(queueOutcomeExpiries, rowKey{}.addUnixMilli(t.state.HorizonUnixMs), func(position, _ []byte, _ *int) bool {
+		t.deleteRow(t.makeKey(tableOutcomesV8).addBytes(position[unixMilliSize:]))
+		return true
+	})
+}
+
+func (t *transaction) applyResolveWrite(resolve *protocol.ResolveWrite) *protocol.Error {
+	write := t.locateWrite(t.command.BucketId, t.command.Key, resolve.Write)
+	recorded, err := t.findOutcome(write)
+	if err != nil {
+		return err
+	}
+	if recorded != nil {
+		t.result.Outcome = recorded.Outcome
+		return nil
+	}
+	if t.getRevision() >= protocol.Revision1 {
+		if err := t.checkBucket(); err != nil {
+			return err
+		}
+	}
+	t.recordOutcome(write, 0, &protocol.Outcome{Kind: protocol.OutcomeKind_OUTCOME_KIND_ABORTED})
+	return nil
+}
+
+// GetOutcome returns a write's recorded outcome, or one of kind UNRECORDED. It does not fence the write.
+func (s *Shard) GetOutcome(db *pebble.DB, request *protocol.GetOutcomeRequest) (*protocol.Outcome, error) {
+	if err := validateWrite(request.Write); err != nil {
+		return nil, err
+	}
+	return runQuery(s, db, func(r *reader) (*protocol.Outcome, error) {
+		write := r.locateWrite(request.BucketId, request.Key, request.Write)
+		recorded := &row.Outcome{Outcome: &protocol.Outcome{}}
+		if r.getRow(write.key, recorded) {
+			return recorded.Outcome, nil
+		}
+		if write.issuedUnixMs < s.GetStats().HorizonUnixMs {
+			return nil, newWriteExpiredError(write)
+		}
+		if _, err := s.checkQueriedBucket(request.BucketId); err != nil {
+			return nil, err
+		}
+		return recorded.Outcome, nil
+	})
+}

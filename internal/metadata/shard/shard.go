@@ -1,0 +1,255 @@
+// Package shard is the replicated state machine of one metadata shard: versions,
+// write outcomes, uploads, and the state of every fragment. It is deterministic
+// and uses no network and no clock.
+package shard
+
+import (
+	"fmt"
+	"maps"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/base/invariants"
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// A shard's format version is one more than the highest revision among its applied entries. So a leader with
+// an old map cannot take the shard back to earlier rules, and an older release refuses the shard's snapshot.
+const latestFormatVersion = protocol.LatestRevision + 1
+
+// ChangedKey names a key that received a new version.
+type ChangedKey struct {
+	BucketID uint32
+	Key      string
+	Version  uint64
+}
+
+// Options configures a Shard.
+type Options struct {
+	// KeyPrefix begins every Pebble key of the shard.
+	KeyPrefix []byte
+	// CachedRowCount is the capacity of the cache of version and attempt rows. It affects no result.
+	CachedRowCount int
+	// OnKeysChanged, if set, is called from Publish. It must neither block nor retain the slice.
+	OnKeysChanged func([]ChangedKey)
+	// GetBucket returns a bucket's record in the server's map, or nil. Queries about a bucket require it;
+	// Apply never calls it.
+	GetBucket func(bucketID uint32) *protocol.Bucket
+}
+
+// Stats is the state of a shard at its last Publish. Its maps are read-only.
+type Stats struct {
+	// Revision is the highest among the applied entries.
+	Revision    uint32
+	ObjectCount uint64
+	ObjectBytes uint64
+	// LastTickIndex is the previous_index of the next tick.
+	LastTickIndex uint64
+	ShardTimeMs   uint64
+	HorizonUnixMs int64
+	// ClockUnixMs is the estimate of the wall clock at the last tick.
+	ClockUnixMs int64
+	// HasMoreWork reports that the last tick reached its work limit, so the next one should not wait.
+	HasMoreWork bool
+	// DeleteQueues has an entry for each disk with unacknowledged deletes.
+	DeleteQueues map[uint32]DeleteQueue
+	// FencedDisks maps a disk ID to STATE_DRAINING or STATE_REMOVED.
+	FencedDisks map[uint32]protocol.State
+	// DiskAudits holds what RecordAudits has recorded, by disk ID.
+	DiskAudits map[uint32]DiskAudit
+
+	// sealStates omits zero values, and undecidedSeals is its subset with isUndecided.
+	sealStates     map[uint32]sealState
+	undecidedSeals map[uint32]sealState
+}
+
+// Shard implements multiraft.StateMachine. Load, Apply and Publish must not run
+// concurrently. Every other method is a query: it is safe from any goroutine and
+// consistent in itself, and its caller confirms leadership first.
+type Shard struct {
+	id              uint32
+	keyPrefix       keyspace
+	onKeysChanged   func([]ChangedKey)
+	getBucket       func(bucketID uint32) *protocol.Bucket
+	cachedRowCount  int
+	published       atomic.Pointer[Stats]
+	rows            atomic.Pointer[rowCache]
+	scannedRowCount atomic.Int64
+
+	// The remaining fields cache rows, and include entries that are not yet published.
+	state   *row.State
+	buckets map[uint32]*row.Bucket
+	// stats shares FencedDisks, DiskAudits and the seal states with published, so they are copied before a change.
+	stats                  Stats
+	deleteQueues           map[uint32]DeleteQueue
+	hasDeleteQueuesChanged bool
+	recentAttempts         recentIDs
+	recentWrites           recentIDs
+	changedKeys            []ChangedKey
+	// isQueueDrained is set for a queue that is known to have no unprocessed row.
+	isQueueDrained [len(queueTables)]bool
+	appliedIndex   uint64
+}
+
+// New returns a shard that is ready for Load.
+func New(groupID uint32, options Options) *Shard {
+	s := &Shard{
+		id: groupID, keyPrefix: options.KeyPrefix, cachedRowCount: options.CachedRowCount,
+		onKeysChanged: options.OnKeysChanged, getBucket: options.GetBucket,
+	}
+	s.published.Store(&Stats{})
+	s.rows.Store(newRowCache(0))
+	return s
+}
+
+// Load replaces the cached state with that in source.
+func (s *Shard) Load(source pebble.Reader) error {
+	r := &reader{keyspace: s.keyPrefix, source: source}
+	s.state, s.stats = &row.State{}, Stats{}
+	s.isQueueDrained, s.appliedIndex = [len(queueTables)]bool{}, 0
+	s.rows.Store(newRowCache(s.cachedRowCount))
+	if r.getRow(r.makeKey(tableState), s.state) && (s.state.FormatVersion < 1 || s.state.FormatVersion > latestFormatVersion) {
+		return fmt.Errorf("load shard %d: format version is %d, expected 1 to %d", s.id, s.state.FormatVersion, latestFormatVersion)
+	}
+	for len(s.state.Cursors) < len(queueTables) {
+		s.state.Cursors = append(s.state.Cursors, &row.Cursor{})
+	}
+	s.recentAttempts, s.recentWrites = loadRecentIDs(r, tableAttempts, tableDeadAttempts), loadRecentIDs(r, tableOutcomesV7)
+	s.loadBuckets(r)
+	s.loadDisks(r)
+	s.loadAudits(r)
+	if r.err != nil {
+		return fmt.Errorf("load shard %d: %w", s.id, r.err)
+	}
+	s.Publish()
+	return nil
+}
+
+// Publish makes the cached state visible to queries.
+func (s *Shard) Publish() {
+	if s.hasDeleteQueuesChanged {
+		s.stats.DeleteQueues, s.hasDeleteQueuesChanged = maps.Clone(s.deleteQueues), false
+	}
+	stats := s.stats
+	stats.Revision = s.getRevision()
+	stats.ClockUnixMs = s.state.ClockUnixMs
+	stats.LastTickIndex, stats.ShardTimeMs = s.state.TickIndex, s.state.ShardTimeMs
+	stats.HorizonUnixMs, stats.HasMoreWork = s.state.HorizonUnixMs, s.state.HasMoreWork
+	s.published.Store(&stats)
+	s.rows.Load().publishedIndex.Store(s.appliedIndex)
+	if len(s.changedKeys) > 0 && s.onKeysChanged != nil {
+		s.onKeysChanged(s.changedKeys)
+	}
+	s.changedKeys = s.changedKeys[:0]
+}
+
+// GetStats returns the published state, which the caller must not modify.
+func (s *Shard) GetStats() *Stats { return s.published.Load() }
+
+// transaction is the application of one log entry.
+type transaction struct {
+	*Shard
+	reader
+	batch   *pebble.Batch
+	index   uint64
+	command *protocol.Command
+	result  *protocol.CommandResult
+	// deletes holds, per disk, the concatenated IDs of the fragments that the entry queued for deletion.
+	deletes map[uint32][]byte
+	// indexRowCount makes the keys of the entry's index rows distinct. indexRowBuffer is reused for their values.
+	indexRowCount  uint32
+	indexRowBuffer []byte
+}
+
+// Apply executes a marshalled protocol.Command and returns a *protocol.CommandResult.
+// A refused or malformed command is a result; an error means that the store failed.
+func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, error) {
+	t := transaction{Shard: s, batch: batch, index: index, command: &protocol.Command{}, result: &protocol.CommandResult{}}
+	t.reader = reader{keyspace: s.keyPrefix, source: batch, cache: s.rows.Load(), isTransaction: true}
+	s.appliedIndex = index
+	if err := t.command.UnmarshalVT(data); err != nil {
+		t.result.Error = newInvalidError("decode command: %v", err)
+	} else if err := checkRevision(t.command); err != nil {
+		t.err = err
+	} else if err := ValidateCommand(t.command); err != nil {
+		t.result.Error = newInvalidError("%v", err)
+	} else {
+		t.raiseRevision()
+		t.command.LeaderUnixMs = min(max(t.command.LeaderUnixMs, 0), maxUnixMs)
+		t.applyBucketStamp()
+		t.result.Error = t.dispatchCommand()
+		t.releaseRefusedFragments()
+		t.flushDeletes()
+		if invariants.Enabled {
+			t.newChecker().checkEntry()
+		}
+	}
+	if t.err != nil {
+		return nil, fmt.Errorf("apply entry %d to shard %d: %w", index, s.id, t.err)
+	}
+	return t.result, nil
+}
+
+func (t *transaction) raiseRevision() {
+	if version := t.command.Revision + 1; version > t.state.FormatVersion {
+		t.state.FormatVersion = version
+		t.saveState()
+	}
+}
+
+// getRevision returns the revision whose rules apply to the present entry.
+func (s *Shard) getRevision() uint32 { return max(s.state.FormatVersion, 1) - 1 }
+
+func (t *transaction) dispatchCommand() *protocol.Error {
+	switch operation := t.command.Operation.(type) {
+	case *protocol.Command_Commit:
+		return t.applyCommit(operation.Commit)
+	case *protocol.Command_Delete:
+		return t.applyDelete(operation.Delete)
+	case *protocol.Command_ResolveWrite:
+		return t.applyResolveWrite(operation.ResolveWrite)
+	case *protocol.Command_CreateUpload:
+		return t.applyCreateUpload(operation.CreateUpload.Upload)
+	case *protocol.Command_AttachAttempt:
+		return t.applyAttachAttempt(operation.AttachAttempt)
+	case *protocol.Command_FinishPart:
+		return t.applyFinishPart(operation.FinishPart)
+	case *protocol.Command_RenewUpload:
+		return t.applyRenewUpload(operation.RenewUpload)
+	case *protocol.Command_AbortUpload:
+		return t.applyAbortUpload(operation.AbortUpload)
+	case *protocol.Command_SetTags:
+		return t.applySetTags(operation.SetTags)
+	case *protocol.Command_ExtendRead:
+		return t.applyExtendRead(operation.ExtendRead)
+	case *protocol.Command_ReplaceFragments:
+		return t.applyReplaceFragments(operation.ReplaceFragments)
+	case *protocol.Command_SealBucket:
+		return t.applySealBucket(operation.SealBucket)
+	case *protocol.Command_UnsealBucket:
+		t.applyUnsealBucket(operation.UnsealBucket.Generation)
+	case *protocol.Command_AbortAttempts:
+		for _, attemptID := range operation.AbortAttempts.AttemptIds {
+			t.abortAttempt(attemptID)
+		}
+	case *protocol.Command_Tick:
+		t.applyTick(operation.Tick)
+	case *protocol.Command_FenceDisks:
+		t.applyFenceDisks(operation.FenceDisks)
+	case *protocol.Command_IndexAttempts:
+		t.applyIndexAttempts(operation.IndexAttempts.EndUnixMs)
+	case *protocol.Command_CompactIndex:
+		t.applyCompactIndex(operation.CompactIndex)
+	case *protocol.Command_RecordAudits:
+		t.applyRecordAudits(operation.RecordAudits)
+	case *protocol.Command_AcknowledgeDeletes:
+		for index, diskID := range operation.AcknowledgeDeletes.DiskIds {
+			t.dropDeletes(diskID, operation.AcknowledgeDeletes.Sequences[index])
+		}
+	}
+	return nil
+}
+
+func (t *transaction) saveState() { t.setRow(t.makeKey(tableState), t.state) }

@@ -1,0 +1,171 @@
+package statuspage
+
+import (
+	"cmp"
+	_ "embed"
+	"fmt"
+	"html/template"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+//go:embed page.html
+var pageSource string
+
+var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
+	"formatBytes":   humanize.IBytes,
+	"formatAge":     func(ageMs uint64) time.Duration { return time.Duration(ageMs/1000) * time.Second },
+	"formatCount":   func(count uint64) string { return humanize.Comma(int64(count)) },
+	"formatPercent": func(ratio float64) string { return fmt.Sprintf("%.0f%%", 100*ratio) },
+}).Parse(pageSource))
+
+// page is the template's input. It holds no secret.
+type page struct {
+	*admin.Status
+	Settings    *protocol.Settings
+	UpNodeCount int
+	UsedRatio   float64
+	Plots       []plot
+	Racks       []*rack
+	// Servers holds the metadata servers and gateways; the storage servers are in Racks.
+	Servers  []server
+	Problems []problem
+	Shards   []shard
+	Keys     []admin.Key
+}
+
+type rack struct {
+	Name string
+	space
+	Servers []server
+}
+
+type server struct {
+	admin.NodeStatus
+	space
+	// Condition is "ok", "down", "lost", "draining" or "disk-fault". It is also a CSS class.
+	Condition string
+	// Hue identifies a metadata server in the shard grid.
+	Hue int
+}
+
+// space sums the active disks.
+type space struct {
+	CapacityBytes, FreeBytes, StoredBytes uint64
+}
+
+// UsedRatio is called by the template.
+func (s space) UsedRatio() float64 { return admin.ComputeUsedRatio(s.CapacityBytes, s.FreeBytes) }
+
+func (s *space) add(disk admin.DiskStatus) {
+	s.CapacityBytes += disk.CapacityBytes
+	s.FreeBytes += disk.FreeBytes
+	s.StoredBytes += disk.StoredBytes
+}
+
+// problem is a node, or one of its disks, that is not in normal service.
+type problem struct {
+	Server    server
+	Disk      *admin.DiskStatus
+	Condition string
+}
+
+type shard struct {
+	Name string
+	// Leader is nil if there is none.
+	Leader            *server
+	IsUnderReplicated bool
+}
+
+func buildPage(status *admin.Status, keys []*protocol.AccessKey) *page {
+	p := &page{
+		Status:      status,
+		UpNodeCount: len(status.Nodes) - status.DownNodeCount,
+		Settings:    status.Details.Map.Settings,
+		UsedRatio:   admin.ComputeUsedRatio(status.Capacity.TotalBytes, status.Capacity.FreeBytes),
+		Plots:       buildPlots(status.Details.History),
+	}
+	racks, servers := map[string]*rack{}, map[uint32]*server{}
+	for _, node := range status.Nodes {
+		// Steps of the golden angle keep successive hues far apart, for any number of servers.
+		entry := &server{NodeStatus: node, Condition: classifyNode(node), Hue: (73 + 137*int(node.ID)) % 360}
+		servers[node.ID] = entry
+		p.addProblems(*entry)
+		if node.Role != "storage" {
+			p.Servers = append(p.Servers, *entry)
+			continue
+		}
+		// A node without a rack label has its machine as its rack. Such nodes share one card.
+		rackName := node.Rack
+		if rackName == node.Machine {
+			rackName = ""
+		}
+		racks[rackName] = cmp.Or(racks[rackName], &rack{Name: rackName})
+		for _, disk := range node.Disks {
+			if disk.State == "active" {
+				entry.add(disk)
+				racks[rackName].add(disk)
+			}
+		}
+		racks[rackName].Servers = append(racks[rackName].Servers, *entry)
+	}
+	for _, name := range slices.SortedFunc(maps.Keys(racks), admin.CompareNames) {
+		p.Racks = append(p.Racks, racks[name])
+	}
+	for _, group := range status.Details.Groups {
+		name := fmt.Sprint("shard ", group.GroupId)
+		if group.GroupId == protocol.ControlGroupID {
+			name = "control group"
+		}
+		p.Shards = append(p.Shards, shard{Name: name, Leader: servers[group.LeaderNodeId], IsUnderReplicated: group.IsUnderReplicated})
+	}
+	for _, key := range keys {
+		if !key.IsRevoked {
+			p.Keys = append(p.Keys, admin.ConvertKey(key))
+		}
+	}
+	return p
+}
+
+func classifyNode(node admin.NodeStatus) string {
+	switch {
+	case node.State != "active":
+		return node.State
+	case node.IsDown:
+		return "down"
+	case slices.ContainsFunc(node.Disks, func(disk admin.DiskStatus) bool { return classifyDisk(disk) == "offline" || disk.State == "lost" }):
+		return "disk-fault"
+	}
+	return "ok"
+}
+
+func classifyDisk(disk admin.DiskStatus) string {
+	switch {
+	case disk.State != "active":
+		return disk.State
+	case disk.IsOffline:
+		return "offline"
+	}
+	return "ok"
+}
+
+// addProblems omits the disks of a lost node, which are all lost.
+func (p *page) addProblems(entry server) {
+	if entry.Condition != "ok" && entry.Condition != "disk-fault" {
+		p.Problems = append(p.Problems, problem{Server: entry, Condition: entry.Condition})
+	}
+	if entry.DescribeClockSkew() != "" {
+		p.Problems = append(p.Problems, problem{Server: entry, Condition: "clock-skew"})
+	}
+	for _, disk := range entry.Disks {
+		if condition := classifyDisk(disk); condition != "ok" && (condition != "lost" || entry.State != "lost") {
+			p.Problems = append(p.Problems, problem{Server: entry, Disk: &disk, Condition: condition})
+		}
+	}
+}

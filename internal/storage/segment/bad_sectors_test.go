@@ -1,0 +1,118 @@
+package segment
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
+)
+
+// visitSectors visits each page of the files at or below path, except for the ballast's.
+func visitSectors(t *testing.T, memory *filesystem.Memory, path string, visit func(path string, offset int64)) {
+	info, err := memory.Stat(path)
+	require.NoError(t, err)
+	for offset := int64(0); (offset < info.Size()) && (info.Name() != ballastName); offset += pageSize {
+		visit(path, offset)
+	}
+	names, err := memory.List(path)
+	require.NoError(t, err)
+	for _, name := range names {
+		visitSectors(t, memory, path+"/"+name, visit)
+	}
+}
+
+// openAndScan opens a store, again if a scan finds its index damaged, as its server would.
+func openAndScan(t *testing.T, memory *filesystem.Memory) *Store {
+	store := openTestStore(t, memory)
+	_, _, err := store.ScanFragments(nil, 1<<20)
+	if err == nil {
+		return store
+	}
+	require.ErrorIs(t, errors.Join(store.Err(), store.Close()), ErrIndexCorrupt)
+	return openTestStore(t, memory)
+}
+
+func TestBadSectorCostsOnlyItsOwnFragment(t *testing.T) {
+	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		fragments := newFragments(30, 100)
+		// One commit has two groups.
+		release := holdSegmentSyncs(memory)
+		time.AfterFunc(time.Second, release)
+		require.NoError(t, errors.Join(writeAll(store, fragments[:26]...)...))
+		time.Sleep(2 * checkpointDelay)
+		writeEach(t, store, newFragment(1000, 100))
+		writeEach(t, store, fragments[26:]...)
+		require.NoError(t, store.Delete([]protocol.FragmentID{newID(1000)}))
+		time.Sleep(reclaimDelay / 2)
+		crashed := memory.Clone()
+		require.NoError(t, store.Close())
+		for _, original := range []*filesystem.Memory{memory, crashed} {
+			requireRecovery := func(damagedPath string, offset int64) {
+				damaged := original.Clone()
+				require.NoError(t, damaged.DamageSector(damagedPath, offset))
+				recovered := openAndScan(t, damaged)
+				defer recovered.Close()
+				for index, fragment := range fragments {
+					found, isKnown := store.index.getFromMemory(fragment.ID)
+					require.True(t, isKnown)
+					isInSegment := store.getFilePath(segmentsDirectory, found.segmentID) == damagedPath
+					// The last header before a crash is in one sector only.
+					isLastHeader := (original == crashed) && (index == 29) && (offset == getOffset(found.headerPage))
+					isLost := isInSegment && (isLastHeader || (offset == getOffset(found.dataPage)))
+					_, err := recovered.Verify(fragment.ID)
+					require.Equal(t, isLost, err != nil, "fragment %d, %s at %d: %v", index, damagedPath, offset, err)
+				}
+			}
+			visitSectors(t, original, testDirectory, requireRecovery)
+			require.NoError(t, original.RemoveAll(store.joinPath(indexDirectory)))
+			visitSectors(t, original, testDirectory, requireRecovery)
+		}
+	})
+}
+
+func TestUnreadableDeviceFailsOpenAndLosesNothing(t *testing.T) {
+	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		fragments := newFragments(5, 100)
+		writeEach(t, store, fragments...)
+		crashed := memory.CrashClone()
+		var hasFailed atomic.Bool
+		crashed.SetFaultHook(func(operation filesystem.Operation, path string) error {
+			isFailing := hasFailed.Load() || strings.Contains(path, segmentsDirectory)
+			if (operation == filesystem.OperationRead) && isFailing {
+				hasFailed.Store(true)
+				return syscall.EIO
+			}
+			return nil
+		})
+		_, err := Open(newOptions(crashed))
+		require.ErrorIs(t, err, syscall.EIO)
+		recovered := openTestStore(t, crashed.Clone())
+		defer recovered.Close()
+		requirePresence(t, recovered, true, fragments...)
+	})
+}
+
+func TestVerifyReadsTheDevice(t *testing.T) {
+	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		fragment := newFragment(1, 100)
+		writeEach(t, store, fragment)
+		path, _, dataOffset := findPage(t, store, fragment)
+		flipBit(t, memory, path, dataOffset)
+		file, err := memory.OpenDataFile(path)
+		require.NoError(t, err)
+		require.NoError(t, file.WriteVectorAt([][]byte{fragment.Data}, dataOffset))
+		require.Error(t, memory.FailWriteback(filesystem.OperationSync, path))
+
+		requirePresence(t, store, true, fragment)
+		_, err = store.Verify(fragment.ID)
+		testutil.RequireCode(t, protocol.Code_CORRUPT, err)
+	})
+}

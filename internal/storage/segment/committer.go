@@ -1,0 +1,261 @@
+package segment
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/base/invariants"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// spaceCheckBytes is the most that is written between two measurements of the free space.
+const spaceCheckBytes = 16 << 20
+
+var zeroPage [pageSize]byte
+
+// committer appends fragments to its own segment, with one write and one sync per commit.
+// A commit begins only after the previous one is durable, which recovery relies on.
+type committer struct {
+	store *Store
+	// isRewriting marks the committer of a rewrite, which stays in one segment and may use the reserve.
+	isRewriting bool
+
+	wake chan struct{}
+	// lane is the origin of requests, the running commit. It is nil while the committer is idle.
+	lane     *lane
+	requests []writeRequest
+	timing   commitTiming
+
+	// file is the segment of position, or nil before the first commit to it.
+	file filesystem.DataFile
+	// position is 0 while the committer has no open segment.
+	position Position
+	// summaryRecords holds the encoded records of the open segment.
+	summaryRecords []byte
+	// committedHeader is the group.previousHeader of the next commit, and latestHeader that of the next group.
+	committedHeader, latestHeader []byte
+	// budgetBytes may be written before the free space is measured again.
+	budgetBytes int64
+
+	// Scratch space of one commit. records[i] describes the data of appended[i].
+	appended    []*writeRequest
+	records     []record
+	changes     []change
+	vector      [][]byte
+	headerPages [][]byte
+	waiting     []*writeRequest
+	indexByID   map[protocol.FragmentID]int
+	// minSegmentID is at least the segment of each earlier copy of the appended fragments.
+	minSegmentID uint32
+}
+
+func newCommitter(store *Store) *committer {
+	return &committer{store: store, wake: make(chan struct{}, 1), indexByID: map[protocol.FragmentID]int{}}
+}
+
+// commit answers every request.
+func (c *committer) commit(requests []writeRequest) {
+	c.appended, c.waiting = c.appended[:0], c.waiting[:0]
+	clear(c.indexByID)
+	c.minSegmentID = 0
+	for i := range requests {
+		request := &requests[i]
+		if mustWait, err := c.admit(request); mustWait {
+			c.waiting = append(c.waiting, request)
+		} else {
+			request.done(err)
+		}
+	}
+	if len(c.waiting) == 0 {
+		return
+	}
+	err := c.appendFragments()
+	for _, request := range c.waiting {
+		request.done(err)
+	}
+}
+
+// admit adds a request to the commit unless its fragment exists. It reports
+// whether the answer is the commit's; if not, the answer is the returned error.
+func (c *committer) admit(request *writeRequest) (mustWait bool, err error) {
+	var existing entry
+	if i, isInCommit := c.indexByID[request.ID]; isInCommit {
+		first := c.appended[i]
+		existing = entry{location: location{size: uint32(len(first.Data))}, seed: first.ChecksumSeed, table: first.ChecksumTable}
+		mustWait = true
+	} else if c.store.ctx.Err() != nil {
+		return false, c.store.newOfflineError()
+	} else if !request.moved.isPresent() {
+		if existing, err = c.store.index.get(request.ID); err != nil {
+			return false, err
+		}
+	}
+	if !existing.isPresent() {
+		c.indexByID[request.ID] = len(c.appended)
+		c.appended = append(c.appended, request)
+		c.minSegmentID = max(c.minSegmentID, request.moved.segmentID, c.store.index.boundDeletedCopy(request.ID))
+		return true, nil
+	}
+	if int(existing.size) != len(request.Data) || existing.seed != request.ChecksumSeed || !bytes.Equal(existing.table, request.ChecksumTable) {
+		return false, protocol.Errorf(protocol.Code_ALREADY_EXISTS, "fragment %s exists with other content", request.ID)
+	}
+	return mustWait, nil
+}
+
+// appendFragments makes the admitted fragments durable, and then visible.
+func (c *committer) appendFragments() error {
+	s := c.store
+	if _, _, isFull := s.index.getBacklog(); isFull {
+		return s.newBacklogError()
+	}
+	isFull := !c.isRewriting && (getOffset(c.position.getPage()) >= s.options.SegmentBytes)
+	// Recovery and tombstones order the copies of a fragment by their positions.
+	if isFull || (c.position.getSegmentID() < c.minSegmentID) {
+		c.sealSegment()
+	}
+	if !c.hasSegment() {
+		c.position = s.index.openSegment()
+	}
+	if invariants.Enabled {
+		c.assertAppendOnly()
+	}
+	end := c.layOutCommit()
+	defer clear(c.vector)
+	offset, size := getOffset(c.position.getPage()), getOffset(end.getPage()-c.position.getPage())
+	if err := c.prepareSegment(size); err != nil {
+		return err
+	}
+	if err := c.writeDurably(offset); err != nil {
+		return err
+	}
+	c.changes = c.changes[:0]
+	for i, written := range c.records {
+		moved := c.appended[i].moved
+		added := change{id: written.id, previous: moved, next: written.entry, isNew: !moved.isPresent()}
+		c.changes = append(c.changes, added)
+		c.summaryRecords = appendSummaryRecord(c.summaryRecords, written)
+	}
+	c.committedHeader, c.latestHeader = c.latestHeader, c.committedHeader
+	c.position = end
+	s.index.apply(c.changes, end)
+	c.timing.writtenBytes = size
+	s.commitCount.Add(1)
+	s.writtenBytes.Add(uint64(size))
+	return nil
+}
+
+// writeDurably writes the commit. No fragment is acknowledged before its sync.
+func (c *committer) writeDurably(offset int64) error {
+	c.store.activeSyncCount.Add(1)
+	defer c.store.activeSyncCount.Add(-1)
+	startTime := time.Now()
+	err := c.file.WriteVectorAt(c.vector, offset)
+	c.timing.writeDuration = time.Since(startTime)
+	isFull := filesystem.IsFull(err)
+	if err == nil {
+		err = c.file.SyncData()
+	}
+	if err == nil {
+		c.timing.syncDuration = time.Since(startTime) - c.timing.writeDuration
+		return nil
+	}
+	// After a failed sync the page cache may hold data that the device lacks, which a restart must not find.
+	if truncateErr := c.file.Truncate(offset); !isFull || truncateErr != nil {
+		return c.store.fail(errors.Join(err, truncateErr))
+	}
+	// The next commit reuses these pages, so no trace of this one may survive a crash.
+	if err := c.file.SyncData(); err != nil {
+		return c.store.fail(err)
+	}
+	c.budgetBytes = 0
+	return c.store.newFullError()
+}
+
+// layOutCommit fills records and vector, and returns the position after the commit.
+func (c *committer) layOutCommit() Position {
+	c.records, c.vector = c.records[:0], c.vector[:0]
+	segmentID, page := c.position.getSegmentID(), c.position.getPage()
+	previousHeader := c.committedHeader
+	for groupIndex, remaining := 0, c.appended; len(remaining) > 0; groupIndex++ {
+		if groupIndex == len(c.headerPages) {
+			c.headerPages = append(c.headerPages, make([]byte, pageSize))
+		}
+		c.vector = append(c.vector, c.headerPages[groupIndex])
+		next := location{segmentID: segmentID, headerPage: page, dataPage: page + 1}
+		firstRecord := len(c.records)
+		for space := headerRecordSpace; len(remaining) > 0; remaining = remaining[1:] {
+			request := remaining[0]
+			if space -= recordPrefixSize + len(request.ChecksumTable); space < 0 {
+				break
+			}
+			next.size = uint32(len(request.Data))
+			c.records = append(c.records, record{request.ID, entry{location: next, seed: request.ChecksumSeed, table: slices.Clone(request.ChecksumTable)}})
+			c.vector = append(c.vector, request.Data)
+			if padding := request.getPaddedSize() - len(request.Data); padding > 0 {
+				c.vector = append(c.vector, zeroPage[:padding])
+			}
+			next.dataPage = next.getEndPage()
+		}
+		written := group{c.position.getPage(), c.records[firstRecord:], previousHeader}
+		body := encodeHeader(c.headerPages[groupIndex], c.store.identity.Salt, written)
+		c.latestHeader = append(byteOrder.AppendUint32(c.latestHeader[:0], page), body...)
+		previousHeader = c.latestHeader
+		page = next.dataPage
+	}
+	return newPosition(segmentID, page)
+}
+
+// prepareSegment checks that size bytes fit outside the reserve, and creates the segment if it is new.
+func (c *committer) prepareSegment(size int64) error {
+	s := c.store
+	if !c.isRewriting && c.budgetBytes < size {
+		_, freeBytes, err := s.measureSpace()
+		if err != nil {
+			return s.fail(err)
+		}
+		s.committers.isSpaceLow.Store(freeBytes < minParallelFreeBytes)
+		c.budgetBytes = int64(min(freeBytes, uint64(max(spaceCheckBytes, size))))
+		if c.budgetBytes < size {
+			return s.newFullError()
+		}
+	}
+	c.budgetBytes -= size
+	if c.file != nil {
+		return nil
+	}
+	file, err := s.createFile(segmentsDirectory, c.position.getSegmentID())
+	if err != nil {
+		return s.classifyWriteError(err)
+	}
+	c.file = file
+	return nil
+}
+
+func (c *committer) hasSegment() bool { return c.position != 0 }
+
+// sealSegment makes the next commit open a new segment.
+func (c *committer) sealSegment() {
+	c.finishSegment()
+	if c.hasSegment() {
+		c.store.index.sealSegment(c.position.getSegmentID())
+		c.position = 0
+	}
+}
+
+// finishSegment closes the file, and passes its records to the summarizer.
+func (c *committer) finishSegment() {
+	if len(c.summaryRecords) > 0 {
+		c.store.summarizer.enqueueSummary(pendingSummary{c.position.getSegmentID(), c.summaryRecords})
+		c.budgetBytes -= getOffset(countPages(int64(len(c.summaryRecords) + summaryTrailerSize)))
+	}
+	c.summaryRecords = nil
+	c.committedHeader = c.committedHeader[:0]
+	if c.file != nil {
+		// Every commit has been synced.
+		_ = c.file.Close()
+		c.file = nil
+	}
+}

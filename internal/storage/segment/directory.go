@@ -1,0 +1,231 @@
+package segment
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+)
+
+const formatVersion = 1
+
+// Names in a store's directory.
+const (
+	lockName           = "LOCK"
+	formatName         = "FORMAT"
+	formatCopyName     = "FORMAT.copy"
+	checkpointName     = "CHECKPOINT"
+	indexLinkName      = "INDEX_LINK"
+	ballastName        = "BALLAST"
+	indexDirectory     = "index"
+	discardDirectory   = "index.discarded"
+	segmentsDirectory  = "segments"
+	deletesDirectory   = "deletes"
+	summariesDirectory = "summaries"
+)
+
+const (
+	// ballastBytes is released when the store opens on a full file system, since Pebble must write to open.
+	ballastBytes = 512 << 10
+	// Writes leave 1% of the file system, within these bounds, for the index and the delete logs.
+	minReserveBytes = 2 << 20
+	maxReserveBytes = 1 << 30
+)
+
+// identity is the contents of the FORMAT file.
+type identity struct {
+	FormatVersion int    `json:"format_version"`
+	ClusterID     string `json:"cluster_id"`
+	StoreID       uint64 `json:"store_id"`
+	// Salt seeds the header checksums. It never leaves the disk, so that no fragment's data can pass for a header.
+	Salt     uint64 `json:"salt"`
+	Checksum uint64 `json:"checksum"`
+}
+
+func (i identity) computeChecksum() uint64 {
+	return xxh3.HashString(fmt.Sprintf("%d %s %d %d", i.FormatVersion, i.ClusterID, i.StoreID, i.Salt))
+}
+
+func parseIdentity(contents []byte, clusterID string) (identity, error) {
+	var parsed identity
+	switch err := json.Unmarshal(contents, &parsed); {
+	case err != nil:
+		return parsed, fmt.Errorf("%s is corrupt: %w", formatName, err)
+	case parsed.FormatVersion != formatVersion:
+		return parsed, fmt.Errorf("the directory has format version %d, and this program supports version %d", parsed.FormatVersion, formatVersion)
+	case parsed.Checksum != parsed.computeChecksum():
+		return parsed, fmt.Errorf("%s is corrupt: checksum mismatch", formatName)
+	case parsed.ClusterID != clusterID:
+		return parsed, fmt.Errorf("the directory belongs to cluster %q, not to cluster %q", parsed.ClusterID, clusterID)
+	}
+	return parsed, nil
+}
+
+func (s *Store) joinPath(elements ...string) string {
+	return s.options.FS.PathJoin(append([]string{s.options.Directory}, elements...)...)
+}
+
+// openDirectory locks the directory and reads its identity, formatting it first if it is new.
+func (s *Store) openDirectory() error {
+	fileSystem := s.options.FS
+	if err := filesystem.CreateDirectory(fileSystem, s.options.Directory); err != nil {
+		return err
+	}
+	lock, err := fileSystem.Lock(s.joinPath(lockName))
+	if err != nil {
+		return fmt.Errorf("the directory cannot be locked; another process may be using it: %w", err)
+	}
+	s.lock = lock
+	err = s.openIdentity()
+	if err != nil {
+		return err
+	}
+	// On a full disk, a new directory needs the ballast's space.
+	err = s.adjustBallast()
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{segmentsDirectory, deletesDirectory, summariesDirectory} {
+		if err := fileSystem.MkdirAll(s.joinPath(name), 0o700); err != nil {
+			return err
+		}
+	}
+	return filesystem.SyncDirectory(fileSystem, s.options.Directory)
+}
+
+func (s *Store) openIdentity() error {
+	contents, err := filesystem.ReadFile(s.options.FS, s.joinPath(formatName))
+	if s.isBadSectorError(err) {
+		return s.loadIdentity(nil)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		contents, err = s.formatDirectory()
+	}
+	if err != nil {
+		return err
+	}
+	return s.loadIdentity(contents)
+}
+
+func (s *Store) formatDirectory() ([]byte, error) {
+	if names, _ := s.options.FS.List(s.joinPath(segmentsDirectory)); len(names) > 0 {
+		return nil, fmt.Errorf("the directory has %d segment files but no %s file; empty it to use it as a new disk", len(names), formatName)
+	}
+	var random [16]byte
+	rand.Read(random[:])
+	created := identity{
+		FormatVersion: formatVersion,
+		ClusterID:     s.options.ClusterID,
+		StoreID:       max(binary.LittleEndian.Uint64(random[:]), 1),
+		Salt:          binary.LittleEndian.Uint64(random[8:]),
+	}
+	created.Checksum = created.computeChecksum()
+	contents, err := json.Marshal(created)
+	if err != nil {
+		return nil, err
+	}
+	return contents, filesystem.ReplaceFile(s.options.FS, s.joinPath(formatName), contents)
+}
+
+// adjustBallast releases the ballast if the file system is full, and allocates it otherwise.
+// Either way it proves that the file system can punch holes.
+func (s *Store) adjustBallast() error {
+	_, freeBytes, err := s.measureSpace()
+	if err != nil {
+		return err
+	}
+	path := s.joinPath(ballastName)
+	file, err := s.options.FS.OpenDataFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = s.options.FS.CreateDataFile(path)
+	}
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := file.PunchHole(0, ballastBytes); err != nil {
+		return fmt.Errorf("the file system must support hole punching: %w", err)
+	}
+	if freeBytes > 0 {
+		if err := file.WriteVectorAt([][]byte{make([]byte, ballastBytes)}, 0); err != nil {
+			return err
+		}
+	}
+	return file.SyncData()
+}
+
+// measureSpace returns the file system's size and the space that is left for fragments.
+func (s *Store) measureSpace() (capacityBytes, freeBytes uint64, err error) {
+	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
+	reserveBytes := computeReserveBytes(usage.TotalBytes)
+	return usage.TotalBytes, max(usage.AvailBytes, reserveBytes) - reserveBytes, err
+}
+
+func computeReserveBytes(capacityBytes uint64) uint64 {
+	return min(max(capacityBytes/100, minReserveBytes), maxReserveBytes)
+}
+
+// discardIndex removes the index, or the link to an external one. The rename makes that atomic in a crash.
+func (s *Store) discardIndex() error {
+	if s.isIndexExternal() {
+		return s.removeIndexLink()
+	}
+	fileSystem, discardPath := s.options.FS, s.joinPath(discardDirectory)
+	if err := fileSystem.RemoveAll(discardPath); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(s.joinPath(indexDirectory), discardPath); err != nil {
+		return err
+	}
+	return errors.Join(filesystem.SyncDirectory(fileSystem, s.options.Directory), fileSystem.RemoveAll(discardPath))
+}
+
+// formatFileName returns the name of a segment or a delete log. The store ID
+// in it keeps recovery from treating another store's file as damaged.
+func (s *Store) formatFileName(number uint32) string {
+	return fmt.Sprintf("%010d-%016x", number, s.identity.StoreID)
+}
+
+func (s *Store) getFilePath(directory string, number uint32) string {
+	return s.joinPath(directory, s.formatFileName(number))
+}
+
+// listFiles returns the numbers of the files in the segments or the deletes directory, in order.
+func (s *Store) listFiles(directory string) ([]uint32, error) {
+	names, err := s.options.FS.List(s.joinPath(directory))
+	if err != nil {
+		return nil, err
+	}
+	numbers := make([]uint32, len(names))
+	for i, name := range names {
+		if _, err := fmt.Sscanf(name, "%d-", &numbers[i]); err != nil || name != s.formatFileName(numbers[i]) {
+			return nil, fmt.Errorf("%s does not belong to store %016x", s.joinPath(directory, name), s.identity.StoreID)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, nil
+}
+
+// createFile durably creates a segment or a delete log.
+func (s *Store) createFile(directory string, number uint32) (filesystem.DataFile, error) {
+	file, err := s.options.FS.CreateDataFile(s.getFilePath(directory, number))
+	if err != nil {
+		return nil, err
+	}
+	if err := filesystem.SyncDirectory(s.options.FS, s.joinPath(directory)); err != nil {
+		return nil, errors.Join(s.fail(err), file.Close())
+	}
+	err = s.CheckDirectory()
+	if err != nil {
+		// The file may be in the directory of another store, which would then refuse to open.
+		return nil, errors.Join(err, file.Close(), s.options.FS.Remove(s.getFilePath(directory, number)))
+	}
+	return file, nil
+}

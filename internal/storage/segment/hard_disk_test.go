@@ -1,0 +1,98 @@
+package segment
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/base/invariants"
+)
+
+func runWithHardDisk(t *testing.T, test func(*testing.T, *filesystem.Memory, *Store)) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := filesystem.NewMemory()
+		options := newOptions(memory)
+		options.Background = admission.NewTimeLimiter(0.25)
+		store, err := Open(options)
+		require.NoError(t, err)
+		defer store.Close()
+		test(t, memory, store)
+	})
+}
+
+func TestHardDiskWritesABatchInOneCommit(t *testing.T) {
+	runWithHardDisk(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		fragments := newFragments(6, 4<<20)
+		require.NoError(t, errors.Join(writeAll(store, fragments...)...))
+		require.EqualValues(t, 1, store.GetStats().CommitCount)
+		recovered := openTestStore(t, memory.CrashClone())
+		defer recovered.Close()
+		requirePresence(t, recovered, true, fragments...)
+	})
+}
+
+func TestHardDiskBatchesDeletesAndHoles(t *testing.T) {
+	runWithHardDisk(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		fragments := newFragments(20, 32<<10)
+		require.NoError(t, errors.Join(writeAll(store, fragments...)...))
+		var logWriteCount, readCount, punchCount atomic.Int64
+		memory.SetFaultHook(func(operation filesystem.Operation, path string) error {
+			switch {
+			case operation == filesystem.OperationWrite && strings.Contains(path, deletesDirectory):
+				logWriteCount.Add(1)
+			case operation == filesystem.OperationRead && strings.Contains(path, segmentsDirectory):
+				readCount.Add(1)
+			case operation == filesystem.OperationPunch:
+				punchCount.Add(1)
+			}
+			return nil
+		})
+		var deletes sync.WaitGroup
+		for _, fragment := range fragments[1:13] {
+			deletes.Go(func() { assert.NoError(t, store.Delete(listIDs(fragment))) })
+			time.Sleep(350 * time.Millisecond)
+		}
+		deletes.Wait()
+		time.Sleep(maxGarbageAge + 2*reclaimDelay)
+		require.EqualValues(t, 12*32<<10, store.GetStats().ReclaimedBytes)
+		require.EqualValues(t, 2, logWriteCount.Load())
+		require.EqualValues(t, 1, punchCount.Load())
+		if invariants.Enabled {
+			readCount.Add(-1) // An assertion reads the header.
+		}
+		require.Zero(t, readCount.Load())
+	})
+}
+
+func TestHardDiskPunchesWithinItsShareOfTime(t *testing.T) {
+	runWithHardDisk(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		var deleted []Fragment
+		for pair := range slices.Chunk(newFragments(80, 128<<10), 2) {
+			require.NoError(t, errors.Join(writeAll(store, pair...)...))
+			deleted = append(deleted, pair[1])
+		}
+		var punchCount atomic.Int64
+		memory.SetFaultHook(func(operation filesystem.Operation, _ string) error {
+			if operation == filesystem.OperationPunch {
+				punchCount.Add(1)
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		require.NoError(t, store.Delete(listIDs(deleted...)))
+		time.Sleep(maxGarbageAge + 80*time.Second)
+		require.InDelta(t, 20, punchCount.Load(), 3)
+		time.Sleep(100 * time.Second)
+		require.Zero(t, store.GetStats().UnreclaimedBytes)
+	})
+}

@@ -1,0 +1,150 @@
+package segment
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/base/invariants"
+)
+
+// pageRange is the pages [start, end) of a segment.
+type pageRange struct{ start, end uint32 }
+
+// countPrefix returns the number of leading locations that match.
+func countPrefix(locations []location, isMatch func(location) bool) int {
+	if count := slices.IndexFunc(locations, func(l location) bool { return !isMatch(l) }); count >= 0 {
+		return count
+	}
+	return len(locations)
+}
+
+// reclaimSegment returns the space of a segment's garbage to the file system. It can be repeated, also after a crash.
+func (m *maintainer) reclaimSegment(segmentID uint32) error {
+	s, pending := m.store, cmp.Or(m.garbage[segmentID], &garbage{})
+	if err := m.unlinkOrPunch(segmentID, pending.locations); err != nil {
+		return err
+	}
+	if !s.index.state.RetainsHoles {
+		s.reclaimedBytes.Add(pending.deletedBytes)
+	}
+	delete(m.garbage, segmentID)
+	return nil
+}
+
+func (m *maintainer) unlinkOrPunch(segmentID uint32, garbage []location) error {
+	s := m.store
+	if err := s.Err(); err != nil {
+		return err
+	}
+	if s.index.isRemovable(segmentID) {
+		m.hasUnsyncedUnlinks = true
+		err := ignoreNotExist(s.options.FS.Remove(s.getFilePath(segmentsDirectory, segmentID)))
+		s.files.drop(segmentID)
+		delete(m.punchedSegments, segmentID)
+		if err == nil {
+			s.reclaimedBytes.Add(s.index.releaseRetainedSpace(segmentID))
+			err = s.removeSummary(segmentID)
+		}
+		return err
+	}
+	slices.SortFunc(garbage, func(a, b location) int { return cmp.Compare(a.dataPage, b.dataPage) })
+	holes, err := m.planHoles(garbage)
+	if err != nil {
+		return ignoreNotExist(err)
+	}
+	if invariants.Enabled {
+		s.assertHolesAreDead(garbage, holes)
+	}
+	return m.punchHoles(segmentID, holes)
+}
+
+// planHoles returns the coalesced pages of sorted garbage, with the header of each group that has no live record.
+func (m *maintainer) planHoles(garbage []location) ([]pageRange, error) {
+	var holes []pageRange
+	addHole := func(start, end uint32) {
+		if last := len(holes) - 1; last >= 0 && start <= holes[last].end {
+			holes[last].end = max(holes[last].end, end)
+		} else {
+			holes = append(holes, pageRange{start, end})
+		}
+	}
+	for len(garbage) > 0 {
+		first := garbage[0]
+		count := countPrefix(garbage, func(l location) bool { return l.headerPage == first.headerPage })
+		var err error
+		// Reading a header costs a hard disk a seek, so there a header that outlives its first record stays.
+		if !m.store.isHardDisk() || first.dataPage == first.headerPage+1 {
+			start := newPosition(first.segmentID, first.headerPage)
+			err = m.store.scanGroups(start, first.headerPage+1, func(g group) (bool, error) {
+				live, err := m.store.findLiveRecords(g, 1)
+				if err == nil && len(live) == 0 {
+					addHole(first.headerPage, g.getEndPage())
+				}
+				return false, err
+			})
+		}
+		// An unreadable header stays until its segment is unlinked.
+		if errors.Is(err, fs.ErrNotExist) || isOutOfDescriptors(err) {
+			return nil, err
+		}
+		for _, l := range garbage[:count] {
+			addHole(l.dataPage, l.getEndPage())
+		}
+		garbage = garbage[count:]
+	}
+	return holes, m.store.Err()
+}
+
+func (m *maintainer) punchHoles(segmentID uint32, holes []pageRange) error {
+	if len(holes) == 0 {
+		return nil
+	}
+	m.punchedSegments[segmentID] = struct{}{}
+	m.store.index.retainSpace(segmentID, 0)
+	return m.store.files.use(segmentID, func(file filesystem.DataFile) error {
+		for _, hole := range holes {
+			if err := file.PunchHole(getOffset(hole.start), getOffset(hole.end-hole.start)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// syncReclamation makes every hole and unlink durable. A rebuild would otherwise find deleted fragments.
+func (m *maintainer) syncReclamation() error {
+	m.store.activeSyncCount.Add(1)
+	defer m.store.activeSyncCount.Add(-1)
+	if m.hasUnsyncedUnlinks {
+		if err := filesystem.SyncDirectory(m.store.options.FS, m.store.joinPath(segmentsDirectory)); err != nil {
+			return err
+		}
+		m.hasUnsyncedUnlinks = false
+	}
+	for segmentID := range m.punchedSegments {
+		if err := m.store.syncSegment(segmentID); ignoreNotExist(err) != nil {
+			return err
+		}
+		delete(m.punchedSegments, segmentID)
+	}
+	return nil
+}
+
+func (s *Store) syncSegment(segmentID uint32) error {
+	return s.files.use(segmentID, func(file filesystem.DataFile) error {
+		if err := file.SyncData(); err != nil {
+			return s.fail(err)
+		}
+		return nil
+	})
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,106 @@
+package segment
+
+import (
+	"errors"
+	"io"
+	"math"
+
+	"github.com/curlew-genomics/cpstore/internal/base/buffer"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// searchPageCount pages are read at a time when the next header is not where the last group ended.
+const searchPageCount = 16
+
+// ScanFragments returns up to limit IDs in order, from cursor on, and the cursor
+// of the next page. An empty cursor is the beginning, and the end. A page may be empty before the end.
+func (s *Store) ScanFragments(cursor []byte, limit int) (ids []protocol.FragmentID, next []byte, err error) {
+	rows, next, err := s.index.scanEntries(cursor, limit)
+	for _, scanned := range rows {
+		ids = append(ids, scanned.id)
+	}
+	return ids, next, err
+}
+
+// listSegmentFragments returns the live fragments of a sealed segment. It runs on the maintainer.
+// If it has no summary and a header is damaged or unreadable, it has to scan the whole index.
+func (s *Store) listSegmentFragments(segmentID uint32) ([]protocol.FragmentID, error) {
+	expectedCount := s.index.getUsage(segmentID).fragmentCount
+	if expectedCount == 0 {
+		return nil, nil
+	}
+	var ids []protocol.FragmentID
+	addLiveRecords := func(g group) (bool, error) {
+		live, err := s.findLiveRecords(g, len(g.records))
+		for _, r := range live {
+			ids = append(ids, r.id)
+		}
+		return uint64(len(ids)) < expectedCount, err
+	}
+	records, err := s.readSummary(segmentID)
+	if err == nil {
+		_, err = addLiveRecords(group{records: records})
+	} else {
+		err = s.scanGroups(newPosition(segmentID, 0), math.MaxUint32, addLiveRecords)
+	}
+	if uint64(len(ids)) == expectedCount || isOutOfDescriptors(err) {
+		return ids, err
+	}
+	ids = nil
+	err = visitRows(s.index.scanEntries, func(scanned indexRow[entry]) error {
+		if scanned.value.segmentID == segmentID {
+			ids = append(ids, scanned.id)
+		}
+		return nil
+	})
+	return ids, err
+}
+
+// findLiveRecords returns up to limit of the group's records that the index refers to.
+func (s *Store) findLiveRecords(g group, limit int) ([]record, error) {
+	var live []record
+	for _, r := range g.records {
+		current, err := s.index.get(r.id)
+		if err != nil {
+			return nil, err
+		}
+		if current.location == r.location {
+			if live = append(live, r); len(live) == limit {
+				break
+			}
+		}
+	}
+	return live, nil
+}
+
+// scanGroups visits the groups of one segment that begin in [start, endPage),
+// until visit returns false or an error. A page that is not a header, whether a
+// hole, torn or corrupt, never ends the scan.
+func (s *Store) scanGroups(start Position, endPage uint32, visit func(group) (bool, error)) error {
+	segmentID := start.getSegmentID()
+	chunk := buffer.Get(searchPageCount * pageSize)
+	defer chunk.Release()
+	return s.files.use(segmentID, func(file filesystem.DataFile) error {
+		for page, pageCount := start.getPage(), uint32(1); page < endPage; {
+			count, err := s.salvagePages(file, chunk.Bytes[:min(pageCount, endPage-page)*pageSize], getOffset(page))
+			if err != nil && !errors.Is(err, io.EOF) {
+				return err
+			}
+			if count < pageSize {
+				return nil
+			}
+			pageCount = searchPageCount
+			for contents := chunk.Bytes[:count]; len(contents) >= pageSize; contents, page = contents[pageSize:], page+1 {
+				if found, isHeader := parseHeader(contents, s.identity.Salt, newPosition(segmentID, page)); isHeader {
+					if shouldContinue, err := visit(found); !shouldContinue || err != nil {
+						return err
+					}
+					page, pageCount = found.getEndPage(), 1
+					break
+				}
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,311 @@
+package stripeio
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"strings"
+
+	"github.com/curlew-genomics/cpstore/internal/base/buffer"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
+	"github.com/curlew-genomics/cpstore/internal/stripe/erasure"
+)
+
+// ErrUnreadable means that fewer than k fragments of a stripe could be read intact.
+var ErrUnreadable = errors.New("too few intact fragments are reachable")
+
+// fragmentSet has one bit per fragment index.
+type fragmentSet uint32
+
+func (s fragmentSet) has(fragmentIndex int) bool { return s&(1<<fragmentIndex) != 0 }
+func (s fragmentSet) getCount() int              { return bits.OnesCount32(uint32(s)) }
+
+// reading is the state of one read of the same blocks from several fragments.
+type reading struct {
+	batch
+	transfer               *Transfer
+	view                   *clustermap.View
+	stripe                 *protocol.Stripe
+	firstBlock, blockCount int
+	// isSpread lets the read use parity fragments and caches to spread load, although no server is failing.
+	isSpread bool
+	// isTiered means that the cluster has both flash and hard disks.
+	isTiered bool
+	// copyCount is the number of servers that serve each fragment: its disk's, and copyCount-1 caches.
+	// It is 0 if the read must not use a cache.
+	copyCount int
+	caches    placement.CacheRing
+	// blocks holds the verified blocks of each received fragment.
+	blocks             []*buffer.Buffer
+	required, received fragmentSet
+	// These concern only the requests to a fragment's own disk. A redirect removes the fragment from started.
+	started, failed, redirected fragmentSet
+}
+
+// ReadFragments returns whole fragments, copied or decoded, and verified against
+// stripe.Checksums. The caller releases the buffers.
+func (t *Transfer) ReadFragments(ctx context.Context, stripe *protocol.Stripe, fragmentIndexes []int) ([]*buffer.Buffer, error) {
+	if err := stripe.Validate(); err != nil {
+		return nil, err
+	}
+	var required fragmentSet
+	for _, index := range fragmentIndexes {
+		if index < 0 || index >= len(stripe.DiskIds) || required.has(index) {
+			return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "fragment indexes are %v, expected distinct values below %d", fragmentIndexes, len(stripe.DiskIds))
+		}
+		required |= 1 << index
+	}
+	blocks, err := t.newReading(ctx, stripe, required, 0, checksum.CountBlocks(stripe.FragmentSize())).readBlocks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	fragments := make([]*buffer.Buffer, len(fragmentIndexes))
+	for position, index := range fragmentIndexes {
+		fragments[position] = blocks[index]
+		table := checksum.AppendTable(nil, checksum.ComputeSeed(protocol.AttemptID(stripe.AttemptId), index), blocks[index].Bytes)
+		if checksum.HashTable(table) != stripe.Checksums[index] {
+			ReleaseAll(blocks)
+			return nil, protocol.Errorf(protocol.Code_CORRUPT, "decoded fragment %s differs from the stripe descriptor", stripe.FragmentID(index))
+		}
+	}
+	return fragments, nil
+}
+
+// ReleaseAll releases each buffer.
+func ReleaseAll(buffers []*buffer.Buffer) {
+	for _, released := range buffers {
+		released.Release()
+	}
+}
+
+func (t *Transfer) newReading(
+	ctx context.Context, stripe *protocol.Stripe, required fragmentSet, firstBlock, blockCount int,
+) *reading {
+	r := &reading{
+		transfer: t, view: t.router.View(), stripe: stripe,
+		required: required, firstBlock: firstBlock, blockCount: blockCount,
+		blocks: make([]*buffer.Buffer, len(stripe.DiskIds)),
+	}
+	requestBytes := min(r.blockCount*checksum.BlockSize, r.stripe.FragmentSize()-r.firstBlock*checksum.BlockSize)
+	r.isTiered = t.getPickers().primary.IsTiered()
+	r.initialize(r.transfer.router.Pool(), r.selectTracker(), r.required.getCount(), requestBytes)
+	deadline, _ := ctx.Deadline()
+	r.deadline = cmp.Or(deadline, r.startedAt.Add(r.transfer.Timeout))
+	return r
+}
+
+// readBlocks returns a slice indexed by fragment, in which the required elements are set.
+func (r *reading) readBlocks(ctx context.Context) ([]*buffer.Buffer, error) {
+	// The requests that StartRequests sent may have been answered long ago, and must not count as stragglers.
+	for _, completed := range r.wait(ctx, 0, 0) {
+		r.recordCall(completed)
+	}
+	err := r.run(ctx)
+	r.close()
+	if err == nil && r.required&^r.received != 0 {
+		err = r.decode()
+	}
+	if err != nil {
+		ReleaseAll(r.blocks)
+		return nil, err
+	}
+	r.recordSuccess()
+	for index, blocks := range r.blocks {
+		if !r.required.has(index) {
+			blocks.Release()
+			r.blocks[index] = nil
+		}
+	}
+	return r.blocks, nil
+}
+
+// run returns nil once it has received the required fragments, or any k.
+func (r *reading) run(ctx context.Context) error {
+	dataCount := int(r.stripe.DataFragmentCount)
+	for {
+		awaitedCount := min((r.required &^ r.received).getCount(), dataCount-r.received.getCount())
+		if awaitedCount <= 0 {
+			return nil
+		}
+		lost := r.failed &^ r.received
+		if r.required&lost != 0 && len(r.blocks)-lost.getCount() < dataCount {
+			return r.describeFailures()
+		}
+		if err := r.checkDeadline(ctx, r.transfer.Timeout); err != nil {
+			return fmt.Errorf("read fragments: %w", err)
+		}
+		r.hedgeStragglers()
+		r.startReads()
+		for _, completed := range r.wait(ctx, awaitedCount, r.getCheckDelay()) {
+			r.recordCall(completed)
+		}
+	}
+}
+
+// getExpected returns the fragments that are received, or whose request is in flight and not hedged.
+func (r *reading) getExpected() fragmentSet {
+	expected := r.received
+	for _, read := range r.calls {
+		if read.isInFlight && !read.isHedged {
+			expected |= 1 << read.fragmentIndex
+		}
+	}
+	return expected
+}
+
+// isSufficient reports whether fragments holds the required ones, or any k.
+func (r *reading) isSufficient(fragments fragmentSet) bool {
+	return r.required&^fragments == 0 || fragments.getCount() >= int(r.stripe.DataFragmentCount)
+}
+
+// startReads requests fragments, from the best sources first, until the expected ones are sufficient.
+func (r *reading) startReads() {
+	expected := r.getExpected()
+	if r.isSufficient(expected) {
+		return
+	}
+	var sources [protocol.MaxStripeFragments]source
+	for _, chosen := range r.appendSources(sources[:0], ^(expected | r.started)) {
+		r.startRead(chosen)
+		expected |= 1 << chosen.fragmentIndex
+		if r.isSufficient(expected) {
+			return
+		}
+	}
+}
+
+// hedgeStragglers stops expecting slow reads, so that other sources are asked.
+func (r *reading) hedgeStragglers() {
+	for _, straggler := range r.calls {
+		isSlow, isUnhealthy := r.assessCall(r.transfer, r.view, straggler)
+		if !isSlow || (r.started|r.received).getCount() == len(r.blocks) {
+			continue
+		}
+		addedCount := max(int(r.stripe.DataFragmentCount)-r.getExpected().getCount(), 0) + 1
+		straggler.isHedged = isUnhealthy || r.isOverdue(straggler) || r.tracker.acquireHedges(addedCount)
+		if straggler.isHedged && straggler.cacheNode != nil {
+			r.copyCount = 0
+		}
+	}
+}
+
+func (r *reading) startRead(chosen source) {
+	read := &call{
+		fragmentIndex:  chosen.fragmentIndex,
+		diskID:         r.stripe.DiskIds[chosen.fragmentIndex],
+		fragmentID:     r.stripe.FragmentID(chosen.fragmentIndex),
+		cacheNode:      chosen.cacheNode,
+		allowsRedirect: r.copyCount == 1 && !r.redirected.has(chosen.fragmentIndex),
+		hasAlternative: r.hasAlternative(chosen.fragmentIndex),
+	}
+	if read.cacheNode == nil {
+		r.started |= 1 << read.fragmentIndex
+	}
+	r.start(r.view, read, rpc.Request{
+		Method: protocol.Method_READ_FRAGMENT,
+		Message: &protocol.ReadFragmentRequest{
+			DiskId:         read.diskID,
+			FragmentId:     read.fragmentID[:],
+			FirstBlock:     uint32(r.firstBlock),
+			BlockCount:     uint32(r.blockCount),
+			CopyCount:      uint32(r.copyCount),
+			UseCache:       read.cacheNode != nil,
+			HasAlternative: read.hasAlternative,
+			// Only rebuilds read without spreading.
+			IsBackground: !r.isSpread,
+		},
+		Response: &read.response,
+		IsBulk:   r.requestBytes > bulkBytes,
+	})
+}
+
+func (r *reading) recordCall(read *call) {
+	if read.err == nil {
+		r.recordCopyCount(read.response.CopyCount)
+	}
+	if read.err == nil && read.response.IsRedirect && read.allowsRedirect {
+		read.payload.Release()
+		r.started &^= 1 << read.fragmentIndex
+		r.redirected |= 1 << read.fragmentIndex
+		return
+	}
+	if read.err == nil && read.response.QueueLength > 0 && read.hasAlternative {
+		read.payload.Release()
+		r.started &^= 1 << read.fragmentIndex
+		return
+	}
+	data := read.payload.GetBytes()
+	if read.err == nil && len(data) != r.requestBytes {
+		read.err = protocol.Errorf(protocol.Code_CORRUPT, "reply has %d bytes, expected %d", len(data), r.requestBytes)
+	}
+	if read.err == nil {
+		read.err = verifyBlocks(r.stripe, read.fragmentIndex, r.firstBlock, read.response.ChecksumTable, data)
+	}
+	if read.err == nil {
+		// A cache and the disk may both have answered.
+		r.blocks[read.fragmentIndex].Release()
+		r.blocks[read.fragmentIndex] = read.payload
+		r.received |= 1 << read.fragmentIndex
+		return
+	}
+	read.payload.Release()
+	if read.cacheNode != nil {
+		// The failure of a cache is no evidence about the stored fragment.
+		r.copyCount = 0
+		return
+	}
+	r.failed |= 1 << read.fragmentIndex
+	r.tracker.recordFailure(read)
+	if code := protocol.GetCode(read.err); code == protocol.Code_CORRUPT || code == protocol.Code_NOT_FOUND {
+		r.reportFragment(read)
+	}
+}
+
+// reportFragment tells every replica of the fragment's shard, which reaches the leader without a retry.
+func (r *reading) reportFragment(bad *call) {
+	if !r.transfer.reportLimiter.Allow() {
+		return
+	}
+	request := rpc.Request{
+		Method:  protocol.Method_REPORT_FRAGMENTS,
+		Message: &protocol.ReportFragmentsRequest{DiskId: bad.diskID, FragmentIds: bad.fragmentID[:]},
+	}
+	shardID := bad.fragmentID.AttemptID().ShardID(r.view.Settings().ShardCount)
+	for _, replica := range r.view.Group(shardID).GetReplicas() {
+		if node := r.view.Node(replica.NodeID()); node != nil {
+			r.pool.Send(node.Address, request)
+		}
+	}
+}
+
+func (r *reading) decode() error {
+	var indexes []int
+	for index := range r.blocks {
+		if (r.required &^ r.received).has(index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return erasure.Reconstruct(r.blocks, int(r.stripe.DataFragmentCount), indexes)
+}
+
+// describeFailures returns ErrUnreadable, unless a server refused access or was overloaded.
+func (r *reading) describeFailures() error {
+	var descriptions []string
+	for _, read := range r.calls {
+		if read.isInFlight || read.err == nil {
+			continue
+		}
+		if isRefusal(read.err) || protocol.GetCode(read.err) == protocol.Code_OVERLOADED {
+			return fmt.Errorf("read fragment %s from disk %d: %w", read.fragmentID, read.diskID, read.err)
+		}
+		descriptions = append(descriptions, fmt.Sprintf("fragment %d on disk %d: %v", read.fragmentIndex, read.diskID, read.err))
+	}
+	return fmt.Errorf("%w: the stripe at offset %d needs %d of its %d fragments (%s)",
+		ErrUnreadable, r.stripe.Offset, r.stripe.DataFragmentCount, len(r.blocks), strings.Join(descriptions, "; "))
+}

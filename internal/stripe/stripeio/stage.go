@@ -1,0 +1,286 @@
+package stripeio
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
+	"github.com/curlew-genomics/cpstore/internal/stripe/erasure"
+)
+
+const (
+	minRetryDelay = 5 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
+	// maxRetryDuration bounds how long Stage waits for usable servers to appear.
+	maxRetryDuration = 10 * time.Second
+)
+
+// staging is the state of one Stage call.
+type staging struct {
+	batch
+	transfer *Transfer
+	// stripe.DiskIds[i] is 0 until fragment i is durable.
+	stripe       *protocol.Stripe
+	fragments    [][]byte
+	tables       []byte
+	parityCount  int
+	missingCount int
+	hedgeCount   int
+	// class is preferred for the remaining writes.
+	class protocol.DiskClass
+
+	// failedDiskIDs are not tried again before the next backoff.
+	failedDiskIDs []uint32
+	refusalCount  int
+	lastFailure   error
+	retryDelay    time.Duration
+	retryAt       time.Time
+}
+
+// Stage encodes data and returns its descriptor once all k+m fragments are
+// durable. data holds 1 byte to k times MaxFragmentBytes, and is not retained.
+//
+// A fragment may reach several disks under one ID. The descriptor names one of
+// them, and the storage servers collect the other copies.
+func (t *Transfer) Stage(ctx context.Context, attemptID protocol.AttemptID, data []byte) (*protocol.Stripe, error) {
+	settings := t.router.View().Settings()
+	dataCount, parityCount := erasure.ChooseDataFragmentCount(len(data), settings), int(settings.ParityFragmentCount)
+	fragments, tables, scratch := encodeStripe(attemptID, data, dataCount, parityCount)
+	defer scratch.Release()
+
+	s := &staging{transfer: t, fragments: fragments, parityCount: parityCount, missingCount: len(fragments)}
+	s.class = placement.ChooseClass(len(fragments[0]))
+	s.stripe = &protocol.Stripe{
+		AttemptId:         attemptID[:],
+		Size:              uint32(len(data)),
+		DataFragmentCount: uint32(dataCount),
+		DiskIds:           make([]uint32, len(fragments)),
+		Checksums:         make([]uint64, len(fragments)),
+	}
+	s.tables = tables
+	for index := range fragments {
+		s.stripe.Checksums[index] = checksum.HashTable(s.getTable(index))
+	}
+	s.initialize(t.router.Pool(), &t.writes, len(fragments), len(fragments[0]))
+	defer s.close()
+	if err := s.run(ctx); err != nil {
+		return nil, fmt.Errorf("stage %d+%d fragments: %w", dataCount, parityCount, err)
+	}
+	s.recordSuccess()
+	return s.stripe, nil
+}
+
+func (s *staging) getTableSize() int {
+	return checksum.CountBlocks(len(s.fragments[0])) * checksum.EntrySize
+}
+
+func (s *staging) getTable(fragmentIndex int) []byte {
+	return s.tables[fragmentIndex*s.getTableSize():][:s.getTableSize()]
+}
+
+func (s *staging) run(ctx context.Context) error {
+	for {
+		if !time.Now().Before(s.retryAt) {
+			if err := s.startUnassigned(); err != nil {
+				return s.addLastFailure(err)
+			}
+		}
+		maxDelay := s.getCheckDelay()
+		if retryDelay := time.Until(s.retryAt); retryDelay > 0 {
+			maxDelay = min(maxDelay, retryDelay)
+		}
+		for _, completed := range s.wait(ctx, s.missingCount, maxDelay) {
+			s.recordCall(completed)
+		}
+		if s.missingCount == 0 {
+			return nil
+		}
+		if s.refusalCount > s.parityCount {
+			return s.lastFailure
+		}
+		if err := s.checkDeadline(ctx, s.transfer.Timeout); err != nil {
+			return s.addLastFailure(err)
+		}
+		s.hedgeStragglers()
+	}
+}
+
+func (s *staging) addLastFailure(err error) error {
+	if s.lastFailure == nil {
+		return err
+	}
+	return fmt.Errorf("%w (last failure: %s)", err, s.lastFailure.Error())
+}
+
+func (s *staging) recordCall(completed *call) {
+	completed.payload.Release()
+	switch {
+	case s.stripe.DiskIds[completed.fragmentIndex] != 0:
+	case completed.err == nil:
+		s.stripe.DiskIds[completed.fragmentIndex] = completed.diskID
+		s.missingCount--
+	default:
+		s.tracker.recordFailure(completed)
+		s.failedDiskIDs = append(s.failedDiskIDs, completed.diskID)
+		if protocol.GetCode(completed.err) == protocol.Code_DISK_FULL {
+			s.avoidClassOf(completed.diskID)
+		}
+		if isRefusal(completed.err) {
+			s.refusalCount++
+		}
+		if s.refusalCount <= s.parityCount || isRefusal(completed.err) {
+			s.lastFailure = fmt.Errorf("disk %d: %w", completed.diskID, completed.err)
+		}
+	}
+}
+
+// avoidClassOf follows a DISK_FULL. The map's free space is then stale, perhaps for the whole class of the disk.
+func (s *staging) avoidClassOf(fullDiskID uint32) {
+	switch s.transfer.router.View().Disk(fullDiskID).GetClass() {
+	case placement.Flash:
+		s.class = placement.HardDisk
+	case placement.HardDisk:
+		s.class = placement.Flash
+	}
+}
+
+// startUnassigned starts a write for each fragment that is neither durable nor
+// in flight, or schedules a retry. It fails once retries have lasted too long.
+func (s *staging) startUnassigned() error {
+	pickers := s.transfer.getPickers()
+	if len(s.calls) == 0 {
+		diskIDs, _ := pickers.primary.PreferClass(s.class).Pick(len(s.fragments), nil, func(diskID uint32) bool {
+			return s.transfer.getHealth(pickers.view, s.tracker, diskID) >= suspect
+		})
+		s.replaceSlowDisks(pickers, diskIDs, nil)
+		for index, diskID := range diskIDs {
+			s.startWrite(pickers, index, diskID)
+		}
+	}
+	// So many failures indicate overload, which immediate replacements would increase.
+	if len(s.failedDiskIDs) > len(s.fragments) {
+		return s.scheduleRetry(protocol.Errorf(protocol.Code_UNAVAILABLE, "storage servers keep failing the writes"))
+	}
+	for index, diskID := range s.stripe.DiskIds {
+		if diskID != 0 || slices.ContainsFunc(s.calls, func(c *call) bool { return c.isInFlight && c.fragmentIndex == index }) {
+			continue
+		}
+		diskID, err := s.pickDisk(pickers, index, down)
+		if err != nil {
+			return s.scheduleRetry(err)
+		}
+		s.startWrite(pickers, index, diskID)
+	}
+	return nil
+}
+
+func (s *staging) scheduleRetry(cause error) error {
+	if s.retryDelay == maxRetryDelay && time.Since(s.startedAt) >= maxRetryDuration {
+		return cause
+	}
+	s.retryDelay = min(max(2*s.retryDelay, minRetryDelay), maxRetryDelay)
+	s.retryAt = time.Now().Add(async.AddJitter(s.retryDelay, 50, 100))
+	s.failedDiskIDs = s.failedDiskIDs[:0]
+	return nil
+}
+
+// pickDisk returns a disk for one fragment that is as healthy as possible, and no
+// worse than worstHealth. The placement rule holds whichever writes in flight win.
+func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth health) (uint32, error) {
+	keptDiskIDs := slices.DeleteFunc(slices.Clone(s.stripe.DiskIds), func(diskID uint32) bool { return diskID == 0 })
+	for _, call := range s.calls {
+		if call.isInFlight && call.fragmentIndex != fragmentIndex && s.stripe.DiskIds[call.fragmentIndex] == 0 {
+			keptDiskIDs = append(keptDiskIDs, call.diskID)
+		}
+	}
+	for allowedHealth := slow; ; allowedHealth++ {
+		picker := pickers.primary
+		if allowedHealth == down {
+			picker = pickers.fallback
+		}
+		diskIDs, err := picker.PreferClass(s.class).Pick(1, keptDiskIDs, func(diskID uint32) bool {
+			return !s.isUsable(pickers, diskID, allowedHealth)
+		})
+		if err == nil {
+			s.replaceSlowDisks(pickers, diskIDs, keptDiskIDs)
+			return diskIDs[0], nil
+		}
+		if allowedHealth == worstHealth {
+			return 0, protocol.Errorf(protocol.Code_UNAVAILABLE, "too few storage servers are usable in distinct failure domains")
+		}
+	}
+}
+
+// isUsable excludes the disks that have failed this stripe, and the servers that have yet to answer for it.
+func (s *staging) isUsable(pickers *pickers, diskID uint32, worstHealth health) bool {
+	nodeID := pickers.view.NodeByDisk(diskID).Id
+	isBusy := slices.ContainsFunc(s.calls, func(c *call) bool { return c.isInFlight && c.nodeID == nodeID })
+	if isBusy || slices.Contains(s.failedDiskIDs, diskID) {
+		return false
+	}
+	return s.transfer.getHealth(pickers.view, s.tracker, diskID) <= worstHealth
+}
+
+// replaceSlowDisks replaces each of diskIDs that is on a slow server, unless that narrows the spread over racks.
+func (s *staging) replaceSlowDisks(pickers *pickers, diskIDs, keptDiskIDs []uint32) {
+	isExcluded := func(diskID uint32) bool { return !s.isUsable(pickers, diskID, healthy) }
+	for index, diskID := range diskIDs {
+		if s.transfer.getHealth(pickers.view, s.tracker, diskID) != slow {
+			continue
+		}
+		isProbe := s.tracker.considerSlowServer(pickers.view.NodeByDisk(diskID).Id)
+		if isProbe {
+			continue
+		}
+		otherDiskIDs := slices.Concat(keptDiskIDs, diskIDs[:index], diskIDs[index+1:])
+		diskIDs[index] = pickers.primary.PreferClass(s.class).PickSubstitute(diskID, otherDiskIDs, isExcluded)
+	}
+}
+
+// hedgeStragglers sends slow fragments to a second disk. While no fragment is
+// durable, the cause is more likely this client's link or general overload.
+func (s *staging) hedgeStragglers() {
+	durableCount := len(s.fragments) - s.missingCount
+	for _, straggler := range s.calls {
+		if s.stripe.DiskIds[straggler.fragmentIndex] != 0 || s.hedgeCount >= len(s.fragments) {
+			continue
+		}
+		pickers := s.transfer.getPickers()
+		isSlow, isUnhealthy := s.assessCall(s.transfer, pickers.view, straggler)
+		if !isSlow {
+			continue
+		}
+		isFree := isUnhealthy || durableCount > 0 && s.isOverdue(straggler)
+		if !isFree && durableCount < s.missingCount {
+			continue
+		}
+		diskID, err := s.pickDisk(pickers, straggler.fragmentIndex, suspect)
+		if err == nil && (isFree || s.tracker.acquireHedges(1)) {
+			straggler.isHedged = true
+			s.hedgeCount++
+			s.startWrite(pickers, straggler.fragmentIndex, diskID)
+		}
+	}
+}
+
+func (s *staging) startWrite(pickers *pickers, fragmentIndex int, diskID uint32) {
+	attemptID := protocol.AttemptID(s.stripe.AttemptId)
+	write := &call{fragmentIndex: fragmentIndex, diskID: diskID, fragmentID: protocol.NewFragmentID(attemptID, fragmentIndex)}
+	s.start(pickers.view, write, rpc.Request{
+		Method: protocol.Method_WRITE_FRAGMENT,
+		Message: &protocol.WriteFragmentRequest{
+			DiskId:        diskID,
+			FragmentId:    write.fragmentID[:],
+			ChecksumSeed:  checksum.ComputeSeed(attemptID, fragmentIndex),
+			ChecksumTable: s.getTable(fragmentIndex),
+		},
+		Payload: s.fragments[fragmentIndex : fragmentIndex+1],
+		IsBulk:  len(s.fragments[fragmentIndex]) > bulkBytes,
+	})
+}

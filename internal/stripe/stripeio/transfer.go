@@ -1,0 +1,126 @@
+// Package stripeio stages one stripe on storage servers and reads it back. It
+// replaces or decodes around slow and failed servers, and verifies what it returns.
+package stripeio
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	// DefaultTimeout is the initial Transfer.Timeout.
+	DefaultTimeout = 30 * time.Second
+	// A payload above bulkBytes uses the bulk connection, so that it delays no small request.
+	bulkBytes = 256 << 10
+	// Reports of bad fragments are hints, so those above this rate are dropped.
+	reportsPerSecond = 20
+	// maxPreconnectedServers bounds the handshakes that a client which reads one small object makes in vain.
+	maxPreconnectedServers = 16
+)
+
+// Transfer holds what one process has observed about the storage servers. It is
+// safe for concurrent use and owns no goroutine. Its router must have a map.
+type Transfer struct {
+	// Timeout bounds a call whose context has no deadline. Set it before the first call.
+	Timeout time.Duration
+
+	router         *routing.Router
+	pickers        atomic.Pointer[pickers]
+	reads, writes  tracker
+	hardDiskReads  tracker
+	copyCounts     copyCounts
+	reportLimiter  *rate.Limiter
+	preconnectOnce sync.Once
+}
+
+// pickers belong to one epoch of the map.
+type pickers struct {
+	view              *clustermap.View
+	primary, fallback *placement.Picker
+	caches            placement.CacheRing
+}
+
+// New returns a Transfer that uses router's connections and map.
+func New(router *routing.Router) *Transfer {
+	return &Transfer{
+		Timeout:       DefaultTimeout,
+		router:        router,
+		reads:         newTracker(minReadHedgeDelay),
+		hardDiskReads: newTracker(minReadHedgeDelay),
+		writes:        newTracker(minWriteHedgeDelay),
+		reportLimiter: rate.NewLimiter(reportsPerSecond, reportsPerSecond),
+	}
+}
+
+// PreconnectServers dials the storage servers of a small cluster, so that their handshakes overlap the first lookup.
+// It does not block, and only its first call has an effect.
+func (t *Transfer) PreconnectServers() {
+	t.preconnectOnce.Do(func() {
+		var addresses []string
+		for _, node := range t.router.View().Nodes() {
+			isUp := (node.State != protocol.State_STATE_REMOVED) && !node.IsDown
+			if isUp && (node.Role == protocol.Role_ROLE_STORAGE) {
+				addresses = append(addresses, node.Address)
+			}
+		}
+		if len(addresses) > maxPreconnectedServers {
+			return
+		}
+		for _, address := range addresses {
+			t.router.Pool().Connect(address)
+		}
+	})
+}
+
+func (t *Transfer) getPickers() *pickers {
+	view, cached := t.router.View(), t.pickers.Load()
+	if cached == nil || cached.view != view {
+		cached = &pickers{
+			view, placement.NewPicker(view), placement.NewFallbackPicker(view), placement.NewCacheRing(view),
+		}
+		t.pickers.Store(cached)
+	}
+	return cached
+}
+
+// health orders disks by how likely they are to answer promptly.
+type health int
+
+const (
+	healthy health = iota
+	// slow: several recent requests took far longer on this server than on the others.
+	slow
+	// suspect: the disk or its server failed a moment ago.
+	suspect
+	down
+)
+
+func (t *Transfer) getHealth(view *clustermap.View, tracker *tracker, diskID uint32) health {
+	disk := view.Disk(diskID)
+	if disk == nil || disk.IsOffline || disk.State == protocol.State_STATE_LOST {
+		return down
+	}
+	return t.getServerHealth(tracker, view.Node(disk.NodeId), diskID)
+}
+
+// getServerHealth ignores the map's record of the disk. diskID is 0 for a read from the server's cache.
+func (t *Transfer) getServerHealth(tracker *tracker, node *protocol.Node, diskID uint32) health {
+	if node == nil || node.IsDown || !t.router.Pool().IsResponsive(node.Address) {
+		return down
+	}
+	return tracker.getHealth(node.Id, diskID)
+}
+
+// isRefusal reports whether err concerns the caller's access, so that no other server would accept the request.
+func isRefusal(err error) bool {
+	code := protocol.GetCode(err)
+	return code == protocol.Code_PERMISSION_DENIED || code == protocol.Code_UNAUTHENTICATED || code == protocol.Code_BUCKET_NOT_FOUND
+}
