@@ -9,7 +9,9 @@ const (
 	Revision0 uint32 = iota
 	// Revision1 is the behaviour of v0.2.0.
 	Revision1
+	// Revision2 is the behaviour of v0.3.0.
+	Revision2
 
 	// LatestRevision is the highest revision that this binary supports.
-	LatestRevision = Revision1
+	LatestRevision = Revision2
 )
