@@ -40,6 +40,8 @@ type ObjectInfo struct {
 	WriteID    WriteID
 	// PartCount is 0 unless CompleteUpload wrote the object.
 	PartCount int
+	// IsImmutable means that only the same bytes may replace this version; see PutOptions.IsImmutable.
+	IsImmutable bool
 	// The three maps are nil in listings. SystemMetadata holds HTTP headers and S3 checksums.
 	UserMetadata, SystemMetadata, Tags map[string]string
 	// Parts is set by the option IncludeParts.
@@ -63,13 +65,14 @@ func newObjectInfo(bucket, key string, object *protocol.Object) (ObjectInfo, err
 		return ObjectInfo{}, fmt.Errorf("%w: the reply describes no object", ErrUnavailable)
 	}
 	info := ObjectInfo{
-		Bucket:     bucket,
-		Key:        key,
-		Version:    object.Version,
-		Size:       int64(object.Size),
-		ETag:       object.ComputeETag(),
-		ModifiedAt: convertTime(object.ModifiedUnixMs),
-		PartCount:  int(object.PartCount),
+		Bucket:      bucket,
+		Key:         key,
+		Version:     object.Version,
+		Size:        int64(object.Size),
+		ETag:        object.ComputeETag(),
+		ModifiedAt:  convertTime(object.ModifiedUnixMs),
+		PartCount:   int(object.PartCount),
+		IsImmutable: object.IsImmutable,
 	}
 	copy(info.Checksum[:], object.Checksum)
 	copy(info.WriteID[:], object.WriteId)

@@ -43,6 +43,7 @@ type publication struct {
 // Publish stores each file under directory as PREFIX/PATH, and then commits PREFIX/manifest.json.
 // Success means that the manifest lists exactly the directory's files, and that each is stored.
 // Repeating it resumes an interrupted call, and restores deleted objects. It needs read and write grants.
+// The objects that it writes, including the manifest, are immutable; see PutOptions.IsImmutable.
 //
 // It refuses a directory without files, and fails with ErrFileChanged if the directory changes during the call.
 // It never overwrites an object: if the prefix holds other content, or a manifest of other files,
@@ -185,6 +186,7 @@ func (p *publication) uploadIfAbsent(
 		}
 	}
 	options.IfAbsent = true
+	options.IsImmutable = true
 	info, err = p.client.PutFile(ctx, p.bucket, key, p.getLocalPath(path), options)
 	if err == nil {
 		p.uploadedCount.Add(1)
@@ -254,6 +256,7 @@ func (p *publication) commitManifest(ctx context.Context) (RunInfo, error) {
 	}
 	options := PutOptions{
 		Condition:      Condition{IfAbsent: true},
+		IsImmutable:    true,
 		SystemMetadata: map[string]string{"Content-Type": "application/json"},
 	}
 	key := joinKey(p.prefix, ManifestName)

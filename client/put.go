@@ -28,6 +28,8 @@ type PutOptions struct {
 	UserMetadata, SystemMetadata, Tags map[string]string
 	// ETag replaces the default, which is derived from the checksum.
 	ETag string
+	// IsImmutable makes every later put of other bytes fail with ErrPreconditionFailed, until the key is deleted.
+	IsImmutable bool
 	// Progress receives the size of each newly staged piece, possibly from several goroutines.
 	Progress func(byteCount int64)
 	// BeforeCommit is called once the whole source is staged. If it returns an error,
@@ -268,6 +270,7 @@ func (s *StagedObject) buildObject(options CommitOptions) (*protocol.Object, err
 		maps.Copy(systemMetadata, options.SystemMetadata)
 	}
 	object := &protocol.Object{Size: uint64(s.size), Checksum: s.checksum[:], Etag: cmp.Or(options.ETag, s.options.ETag)}
+	object.IsImmutable = s.options.IsImmutable
 	var err error
 	object.Attributes, object.Tags, err = encodeMetadata(s.options.UserMetadata, systemMetadata, s.options.Tags)
 	return object, err

@@ -240,10 +240,14 @@ type Object struct {
 	// An encoded Tags message; opaque to the shard.
 	Tags []byte `protobuf:"bytes,7,opt,name=tags,proto3" json:"tags,omitempty"`
 	// The number of parts of a multipart upload; 0 for every other object.
-	PartCount     uint32 `protobuf:"varint,8,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
-	WriteId       []byte `protobuf:"bytes,9,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PartCount uint32 `protobuf:"varint,8,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	WriteId   []byte `protobuf:"bytes,9,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	// From Revision2, only the same bytes may replace this version, and their version inherits the flag.
+	IsImmutable bool `protobuf:"varint,10,opt,name=is_immutable,json=isImmutable,proto3" json:"is_immutable,omitempty"`
+	// With part_count > 0: XXH3-128 of the content, or empty if it is unknown.
+	ContentChecksum []byte `protobuf:"bytes,11,opt,name=content_checksum,json=contentChecksum,proto3" json:"content_checksum,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -335,6 +339,20 @@ func (x *Object) GetPartCount() uint32 {
 func (x *Object) GetWriteId() []byte {
 	if x != nil {
 		return x.WriteId
+	}
+	return nil
+}
+
+func (x *Object) GetIsImmutable() bool {
+	if x != nil {
+		return x.IsImmutable
+	}
+	return false
+}
+
+func (x *Object) GetContentChecksum() []byte {
+	if x != nil {
+		return x.ContentChecksum
 	}
 	return nil
 }
@@ -848,7 +866,7 @@ const file_object_proto_rawDesc = "" +
 	"\vReplacement\x12%\n" +
 	"\x0efragment_index\x18\x01 \x01(\rR\rfragmentIndex\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xfe\x01\n" +
+	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xcc\x02\n" +
 	"\x06Object\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -861,7 +879,10 @@ const file_object_proto_rawDesc = "" +
 	"\x04tags\x18\a \x01(\fR\x04tags\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\b \x01(\rR\tpartCount\x12\x19\n" +
-	"\bwrite_id\x18\t \x01(\fR\awriteId\"\xae\x02\n" +
+	"\bwrite_id\x18\t \x01(\fR\awriteId\x12!\n" +
+	"\fis_immutable\x18\n" +
+	" \x01(\bR\visImmutable\x12)\n" +
+	"\x10content_checksum\x18\v \x01(\fR\x0fcontentChecksum\"\xae\x02\n" +
 	"\n" +
 	"Attributes\x12J\n" +
 	"\ruser_metadata\x18\x01 \x03(\v2%.cpstore.Attributes.UserMetadataEntryR\fuserMetadata\x12P\n" +

@@ -93,6 +93,7 @@ func (m *Object) CloneVT() *Object {
 	r.ModifiedUnixMs = m.ModifiedUnixMs
 	r.Etag = m.Etag
 	r.PartCount = m.PartCount
+	r.IsImmutable = m.IsImmutable
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -112,6 +113,11 @@ func (m *Object) CloneVT() *Object {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.WriteId = tmpBytes
+	}
+	if rhs := m.ContentChecksum; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ContentChecksum = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -430,6 +436,12 @@ func (this *Object) EqualVT(that *Object) bool {
 		return false
 	}
 	if string(this.WriteId) != string(that.WriteId) {
+		return false
+	}
+	if this.IsImmutable != that.IsImmutable {
+		return false
+	}
+	if string(this.ContentChecksum) != string(that.ContentChecksum) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -835,6 +847,23 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ContentChecksum) > 0 {
+		i -= len(m.ContentChecksum)
+		copy(dAtA[i:], m.ContentChecksum)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ContentChecksum)))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if m.IsImmutable {
+		i--
+		if m.IsImmutable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.WriteId) > 0 {
 		i -= len(m.WriteId)
@@ -1437,6 +1466,13 @@ func (m *Object) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartCount))
 	}
 	l = len(m.WriteId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsImmutable {
+		n += 2
+	}
+	l = len(m.ContentChecksum)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2304,6 +2340,60 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 			m.WriteId = append(m.WriteId[:0], dAtA[iNdEx:postIndex]...)
 			if m.WriteId == nil {
 				m.WriteId = []byte{}
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsImmutable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsImmutable = bool(v != 0)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentChecksum", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ContentChecksum = append(m.ContentChecksum[:0], dAtA[iNdEx:postIndex]...)
+			if m.ContentChecksum == nil {
+				m.ContentChecksum = []byte{}
 			}
 			iNdEx = postIndex
 		default:
