@@ -1,11 +1,11 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/zeebo/xxh3"
 
@@ -74,11 +74,7 @@ func (c *Client) downloadFile(
 		return err
 	}
 	defer content.reader.Close()
-	output, err := tree.CreateFile(file.Path)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(copyToFile(output, content, addBytes), output.Close())
+	return tree.WriteFile(file.Path, func(output *os.File) error { return copyToFile(output, content, addBytes) })
 }
 
 // runFileReader reads an object, of any version, that must have the content of a manifest entry.

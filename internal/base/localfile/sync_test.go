@@ -1,7 +1,6 @@
 package localfile
 
 import (
-	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -45,8 +44,30 @@ func recordSyncs(root string, failureIndex int, write func(root string) error) (
 }
 
 func writeTree(tree *Tree) error {
-	file, err := tree.CreateFile("lane/reads")
-	return errors.Join(err, file.Close())
+	return tree.WriteFile("lane/reads", func(*os.File) error { return nil })
+}
+
+// Linux is certain to report a failed writeback only to a descriptor that was open at that time.
+func TestWritebackErrorOfTheWritingDescriptorIsReported(t *testing.T) {
+	var writtenFile *os.File
+	recordFile := func(file *os.File) error {
+		writtenFile = file
+		return nil
+	}
+	original := syncFile
+	t.Cleanup(func() { syncFile = original })
+	syncFile = func(file *os.File) error {
+		if file == writtenFile {
+			return syscall.EIO
+		}
+		return nil
+	}
+	root := t.TempDir()
+	err := WriteDirectory(root+"/run", func(tree *Tree) error { return tree.WriteFile("reads", recordFile) })
+	require.ErrorIs(t, err, syscall.EIO)
+	err = WriteFile(t.Context(), root+"/file", func(file *os.File, _ bool) error { return recordFile(file) })
+	require.ErrorIs(t, err, syscall.EIO)
+	require.Empty(t, listVisibleNames(root))
 }
 
 func TestContentIsSyncedBeforeItsNameAndTheNameAfter(t *testing.T) {

@@ -16,25 +16,31 @@ type Tree struct {
 	root *os.Root
 
 	mutex sync.Mutex
-	// filePaths and directoryPaths hold what was created, and must be synced.
-	filePaths      []string
+	// directoryPaths holds the directories that were created, and must be synced.
 	directoryPaths map[string]bool
 }
 
-// CreateFile creates a file, which the caller closes, and its parents. filePath is
+// WriteFile creates a file and its parents, and has write fill it. filePath is
 // separated by slashes, and cannot leave the tree.
-func (t *Tree) CreateFile(filePath string) (*os.File, error) {
-	if err := t.registerFile(filePath); err != nil {
-		return nil, err
+func (t *Tree) WriteFile(filePath string, write func(*os.File) error) error {
+	if err := t.createParents(filePath); err != nil {
+		return err
 	}
-	return t.root.OpenFile(filePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	file, err := t.root.OpenFile(filePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := write(file); err != nil {
+		return err
+	}
+	// Once the file is closed, the kernel may evict its inode, and with it the record of a failed writeback.
+	return syncAndClose(file, nil)
 }
 
-// registerFile records filePath, and creates its parents.
-func (t *Tree) registerFile(filePath string) error {
+func (t *Tree) createParents(filePath string) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.filePaths = append(t.filePaths, filePath)
 	parent := path.Dir(filePath)
 	if t.directoryPaths[parent] {
 		return nil
@@ -62,12 +68,8 @@ func buildTree(directory string, write func(*Tree) error) error {
 	if err := write(tree); err != nil {
 		return err
 	}
-	// Syncing many small files while others are still being created takes twice as long.
 	var syncs errgroup.Group
 	syncs.SetLimit(syncConcurrency)
-	for _, filePath := range tree.filePaths {
-		syncs.Go(func() error { return syncAndClose(root.Open(filePath)) })
-	}
 	for directoryPath := range tree.directoryPaths {
 		syncs.Go(func() error { return syncAndClose(root.Open(directoryPath)) })
 	}

@@ -44,7 +44,7 @@ func WriteFile(ctx context.Context, path string, write func(file *os.File, isTem
 	if err != nil {
 		return err
 	}
-	return cmp.Or(write(file, false), file.Close())
+	return cmp.Or(write(file, false), syncAndClose(file, nil))
 }
 
 // replaceFile writes a temporary sibling of path and renames it. existing is nil if path is absent.
