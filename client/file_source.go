@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
+	"syscall"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -22,12 +25,16 @@ type fileSource struct {
 	initial localfile.State
 	// startOffset is where the content begins. Standard input may be partly consumed.
 	startOffset int64
+	// earlyHasher has the first earlyBytes of the content, which were read
+	// while a write could still leave the timestamps unchanged.
+	earlyHasher xxh3.Hasher
+	earlyBytes  int64
 }
 
 // newFileSource returns nil unless source is a regular file.
 func newFileSource(source io.Reader) (*fileSource, error) {
 	if existing, isFileSource := source.(*fileSource); isFileSource {
-		return existing, nil
+		return &fileSource{File: existing.File, initial: existing.initial, startOffset: existing.startOffset}, nil
 	}
 	file, isFile := source.(*os.File)
 	if !isFile {
@@ -39,9 +46,17 @@ func newFileSource(source io.Reader) (*fileSource, error) {
 	}
 	// Some regular files of /proc and FUSE cannot seek. They are read from the start.
 	startOffset, _ := file.Seek(0, io.SeekCurrent)
-	initial := localfile.GetState(info)
-	initial.WaitForTimestampTick()
-	return &fileSource{File: file, initial: initial, startOffset: startOffset}, nil
+	return &fileSource{File: file, initial: localfile.GetState(file, info), startOffset: startOffset}, nil
+}
+
+func (s *fileSource) Read(destination []byte) (int, error) {
+	isEarly := time.Now().Before(s.initial.GetConclusiveTime())
+	readCount, err := s.File.Read(destination)
+	if isEarly {
+		_, _ = s.earlyHasher.Write(destination[:readCount]) // It never fails.
+		s.earlyBytes += int64(readCount)
+	}
+	return readCount, err
 }
 
 func newFileChangedError(path string) error { return fmt.Errorf("%s: %w", path, ErrFileChanged) }
@@ -52,7 +67,7 @@ func (s *fileSource) checkState() (localfile.State, error) {
 	if err != nil {
 		return localfile.State{}, err
 	}
-	current := localfile.GetState(info)
+	current := localfile.GetState(s.File, info)
 	if current.IsModifiedSince(s.initial) {
 		return current, newFileChangedError(s.Name())
 	}
@@ -60,29 +75,44 @@ func (s *fileSource) checkState() (localfile.State, error) {
 }
 
 // verifyUnchanged fails with ErrFileChanged if the file was written during the read that gave readChecksum.
-// It reads the file again only if the state is inconclusive.
+// It reads again the part of the file for which the state is inconclusive.
 func (s *fileSource) verifyUnchanged(ctx context.Context, readChecksum Checksum) error {
+	s.initial.WaitForActiveWriter()
 	current, err := s.checkState()
-	if err != nil || current == s.initial {
-		return err
-	}
-	currentChecksum, err := s.computeChecksum(ctx)
 	if err != nil {
 		return err
 	}
-	if currentChecksum != readChecksum {
+	length := s.earlyBytes
+	expectedChecksum := Checksum(s.earlyHasher.Sum128().Bytes())
+	if current.IsInodeChangedSince(s.initial) || s.initial.MayBeMapped || current.MayBeMapped {
+		length = math.MaxInt64
+		expectedChecksum = readChecksum
+	}
+	// A file of /proc has size 0, and generates other content for each read.
+	if length == 0 || current.Size == 0 {
+		return nil
+	}
+	checksum, err := computeChecksum(ctx, io.NewSectionReader(s.File, s.startOffset, length))
+	if errors.Is(err, syscall.ESPIPE) {
+		// The file is a stream, which cannot be read twice.
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if checksum != expectedChecksum {
 		return newFileChangedError(s.Name())
 	}
 	_, err = s.checkState()
 	return err
 }
 
-func (s *fileSource) computeChecksum(ctx context.Context) (Checksum, error) {
+func computeChecksum(ctx context.Context, source io.Reader) (Checksum, error) {
 	block := buffer.Get(hashBufferBytes)
 	defer block.Release()
 	hasher := xxh3.New()
-	for offset := s.startOffset; ctx.Err() == nil; offset += hashBufferBytes {
-		readCount, err := s.ReadAt(block.Bytes, offset)
+	for ctx.Err() == nil {
+		readCount, err := source.Read(block.Bytes)
 		_, _ = hasher.Write(block.Bytes[:readCount]) // It never fails.
 		if errors.Is(err, io.EOF) {
 			return hasher.Sum128().Bytes(), nil
@@ -101,7 +131,7 @@ func hasFileContent(ctx context.Context, path string, expected ManifestFile) (is
 		if source == nil || source.initial.Size != expected.Size {
 			return err
 		}
-		checksum, err := source.computeChecksum(ctx)
+		checksum, err := computeChecksum(ctx, source)
 		if err != nil {
 			return err
 		}

@@ -69,6 +69,7 @@ func (p *publication) publishRun(ctx context.Context) (RunInfo, error) {
 	if len(p.scanned) == 0 {
 		return RunInfo{}, fmt.Errorf("%w: directory %s is empty: it holds no files", ErrInvalidArgument, p.directory)
 	}
+	p.waitUntilScanIsConclusive()
 	published, err := p.client.readManifest(ctx, p.bucket, p.prefix)
 	if errors.Is(err, ErrNotFound) {
 		return p.createRun(ctx)

@@ -133,6 +133,9 @@ func (s *StagedObject) stageVerifiedSource(ctx context.Context, bucket, key stri
 	if err != nil {
 		return err
 	}
+	if file != nil {
+		source = file
+	}
 	err = s.stageSource(ctx, bucket, key, source)
 	switch {
 	case file != nil && err == nil:

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -110,14 +111,21 @@ func (p *publication) readStates(parent context.Context, files []scannedFile) er
 	return group.Wait()
 }
 
+// waitUntilScanIsConclusive returns once a write to any scanned file would change its timestamps.
+func (p *publication) waitUntilScanIsConclusive() {
+	for _, file := range p.scanned {
+		time.Sleep(time.Until(file.state.GetConclusiveTime()))
+	}
+}
+
 // verifyDirectory fails with ErrFileChanged unless the directory still holds exactly p.files. It
 // compares the content of each file whose state is inconclusive. That takes time, so it then scans again.
 func (p *publication) verifyDirectory(ctx context.Context) error {
 	const maxScanCount = 3
 	var uncertainFiles []ManifestFile
-	for range maxScanCount {
+	for scanIndex := range maxScanCount {
 		var err error
-		uncertainFiles, err = p.rescanDirectory(ctx)
+		uncertainFiles, err = p.rescanDirectory(ctx, scanIndex == 0)
 		if err != nil || len(uncertainFiles) == 0 {
 			return err
 		}
@@ -138,7 +146,8 @@ func (p *publication) verifyContent(ctx context.Context, file *ManifestFile, _ f
 }
 
 // rescanDirectory updates p.scanned, and returns the files of which only the change time differs.
-func (p *publication) rescanDirectory(ctx context.Context) ([]ManifestFile, error) {
+// With includesMapped, it also returns those that may have been written through a mapping.
+func (p *publication) rescanDirectory(ctx context.Context, includesMapped bool) ([]ManifestFile, error) {
 	current, err := p.scanDirectory(ctx)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %w", ErrFileChanged, err)
@@ -159,7 +168,7 @@ func (p *publication) rescanDirectory(ctx context.Context) ([]ManifestFile, erro
 		if file.state.IsModifiedSince(earlier) {
 			return nil, newFileChangedError(p.getLocalPath(file.path))
 		}
-		if file.state != earlier {
+		if file.state.IsInodeChangedSince(earlier) || (includesMapped && earlier.MayBeMapped) {
 			uncertainFiles = append(uncertainFiles, p.files[index])
 		}
 	}

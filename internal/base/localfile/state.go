@@ -1,6 +1,7 @@
 package localfile
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -8,22 +9,39 @@ import (
 	"time"
 )
 
-// timestampResolution exceeds the interval at which Linux advances file timestamps.
-const timestampResolution = 20 * time.Millisecond
+const (
+	// clockTick exceeds the interval at which Linux and Windows advance the clock that stamps files.
+	clockTick = 20 * time.Millisecond
+	// maxWritebackDelay exceeds the time for which a mapped page stays dirty. Only a store to a clean page
+	// updates the file's timestamps.
+	maxWritebackDelay = time.Minute
+)
 
-// State holds the attributes of a regular file that a write changes. Equal states imply equal content,
-// if WaitForTimestampTick preceded the read.
+// State is an observation of the attributes of a regular file that a write changes. Equal states imply that the
+// file was not written between GetConclusiveTime of the earlier one and the later one, unless MayBeMapped is set.
 type State struct {
-	Size           int64
+	Size int64
+	// MayBeMapped is set if a process may write the file through a shared mapping, which changes no attribute.
+	MayBeMapped    bool
 	modifiedUnixNs int64
 	// changedUnixNs is the inode's change time. A writer cannot restore it, as `cp -p` restores the
 	// modification time, but chmod, link and rename advance it too. It is 0 on systems other than Linux.
 	changedUnixNs int64
+	observedAt    time.Time
 }
 
-// GetState extracts the state from info.
-func GetState(info fs.FileInfo) State {
-	return State{Size: info.Size(), modifiedUnixNs: info.ModTime().UnixNano(), changedUnixNs: getChangedUnixNs(info)}
+// GetState returns the state of file, whose Stat has just returned info.
+func GetState(file *os.File, info fs.FileInfo) State {
+	state := State{
+		Size:           info.Size(),
+		modifiedUnixNs: info.ModTime().UnixNano(),
+		changedUnixNs:  getChangedUnixNs(info),
+		observedAt:     time.Now(),
+	}
+	hasWriter, isKnown := probeWriters(file)
+	isRecent := state.observedAt.Sub(state.getTimestamp()) < maxWritebackDelay
+	state.MayBeMapped = hasWriter || (!isKnown && isRecent)
+	return state
 }
 
 // ReadState returns the state of the file at path. It opens the file, because NFS may answer
@@ -43,21 +61,49 @@ func ReadState(path string) (State, error) {
 	if err != nil {
 		return State{}, err
 	}
-	return GetState(info), nil
+	return GetState(file, info), nil
 }
 
-// IsModifiedSince reports whether the size or the modification time differs. If the states are
-// unequal otherwise, only the content shows whether the file was written.
+// IsModifiedSince reports whether the size or the modification time differs.
 func (s State) IsModifiedSince(earlier State) bool {
 	return s.Size != earlier.Size || s.modifiedUnixNs != earlier.modifiedUnixNs
 }
 
-// WaitForTimestampTick returns once a further write would get a later timestamp than the last one.
-func (s State) WaitForTimestampTick() {
-	for _, unixNs := range []int64{s.modifiedUnixNs, s.changedUnixNs} {
-		age := time.Since(time.Unix(0, unixNs))
-		if age >= 0 && age < timestampResolution {
-			time.Sleep(timestampResolution - age)
+// IsInodeChangedSince reports whether the change time differs. Unless IsModifiedSince
+// holds too, only the content shows whether the file was written.
+func (s State) IsInodeChangedSince(earlier State) bool {
+	return s.changedUnixNs != earlier.changedUnixNs
+}
+
+// GetConclusiveTime returns the local time from which a write gets another timestamp than the observed one.
+// It does not compare the timestamp with the local clock, so a file server's clock may be skewed.
+func (s State) GetConclusiveTime() time.Time {
+	return s.observedAt.Add(s.getTimestampResolution() + clockTick)
+}
+
+// WaitForActiveWriter gives a process that has just written the file the time to write again, so that a short
+// read between two of its writes is noticed. It waits for at most 5 clock ticks, and not at all for an old file.
+func (s State) WaitForActiveWriter() {
+	resolution := s.getTimestampResolution()
+	age := s.observedAt.Sub(s.getTimestamp())
+	if age.Abs() < resolution+clockTick {
+		delay := min(resolution+clockTick-age, 5*clockTick)
+		time.Sleep(time.Until(s.observedAt.Add(delay)))
+	}
+}
+
+// getTimestamp prefers the change time, which only the file system sets.
+func (s State) getTimestamp() time.Time {
+	return time.Unix(0, cmp.Or(s.changedUnixNs, s.modifiedUnixNs))
+}
+
+// getTimestampResolution returns the largest unit to which the timestamp may have been rounded:
+// 2 s on FAT, and 1 s on Lustre, HFS+ and ext4 with small inodes. No system call reports it.
+func (s State) getTimestampResolution() time.Duration {
+	for _, resolution := range []time.Duration{2 * time.Second, time.Second} {
+		if s.getTimestamp().UnixNano()%int64(resolution) == 0 {
+			return resolution
 		}
 	}
+	return 0
 }

@@ -130,3 +130,30 @@ func copyExtendedAttributes(descriptor int, path string) error {
 
 // evictCleanPages is only advice, so it reports no error.
 func (f regularFile) evictCleanPages() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
+
+// probeWriters reports whether a process of this machine has file open or mapped for writing, in which case
+// Linux refuses a read lease. Only the file's owner and a privileged process may request one.
+func probeWriters(file *os.File) (hasWriter, isKnown bool) {
+	descriptor := file.Fd()
+	_, err := unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_RDLCK)
+	if err == nil {
+		_, _ = unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_UNLCK)
+		return false, true
+	}
+	if !errors.Is(err, unix.EAGAIN) {
+		return false, false
+	}
+	switch getFileSystemType(file) {
+	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
+		// These also refuse the lease if the server has not delegated the file.
+		return false, false
+	}
+	return true, true
+}
+
+// getFileSystemType returns the magic number of statfs(2), or 0 after an error.
+func getFileSystemType(file *os.File) uint32 {
+	var status unix.Statfs_t
+	_ = unix.Fstatfs(int(file.Fd()), &status)
+	return uint32(status.Type)
+}
