@@ -22,7 +22,7 @@ func convertAdmissionError(ctx context.Context, err error) error {
 		return nil
 	}
 	if errors.Is(err, admission.ErrOverloaded) {
-		return &remoteError{message: err.Error(), causes: []error{ErrOverloaded}}
+		return &remoteError{sentinel: ErrOverloaded, message: err.Error()}
 	}
 	return convertError(ctx, fmt.Errorf("wait for congested servers: %w", err), ErrUnavailable)
 }

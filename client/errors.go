@@ -1,13 +1,10 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
-	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
 )
@@ -85,9 +82,6 @@ var sentinelsByCode = map[protocol.Code]error{
 	protocol.Code_READ_LEASE_EXPIRED:  ErrReadLeaseExpired,
 }
 
-// refusalsOutsideLog may be given without a look at the recorded outcomes, so they do not resolve an earlier try.
-var refusalsOutsideLog = []error{ErrUnavailable, ErrBucketNotFound, ErrUnauthenticated, ErrPermissionDenied, ErrInvalidArgument}
-
 // Error is the type of the errors that Client and Reader return, except io.EOF.
 type Error struct {
 	Operation, Bucket, Key string
@@ -124,44 +118,4 @@ func wrapError(operation, bucket, key string, err error) error {
 		return err
 	}
 	return &Error{Operation: operation, Bucket: bucket, Key: key, Err: err}
-}
-
-// convertError gives the error of a remote step its sentinel. undecided is the
-// sentinel for a failure that leaves the step's effect open: ErrOutcomeUnknown
-// if the step can make a change visible, otherwise ErrUnavailable.
-func convertError(ctx context.Context, err, undecided error) error {
-	if err == nil || errors.Is(err, ErrUnreadable) {
-		return err
-	}
-	sentinel, isDecided := sentinelsByCode[protocol.GetCode(err)]
-	if !isDecided || errors.Is(undecided, ErrOutcomeUnknown) && routing.MayHaveTakenEffect(err) && slices.Contains(refusalsOutsideLog, sentinel) {
-		sentinel = undecided
-	}
-	if ctx.Err() != nil && (!isDecided || errors.Is(sentinel, ErrUnavailable)) {
-		return &remoteError{message: err.Error(), causes: []error{sentinel, context.Cause(ctx), ctx.Err()}}
-	}
-	return &remoteError{message: err.Error(), causes: []error{sentinel}}
-}
-
-// remoteError keeps the message of an internal error but not its type.
-type remoteError struct {
-	message string
-	// The first cause is the sentinel.
-	causes []error
-}
-
-func (e *remoteError) Error() string   { return e.causes[0].Error() + ": " + e.message }
-func (e *remoteError) Unwrap() []error { return e.causes }
-
-// convertInvalid converts the error of a local validation.
-func convertInvalid(err error) error {
-	return convertError(context.Background(), err, ErrInvalidArgument)
-}
-
-// replaceSentinel reclassifies the remote error in err, if its sentinel is from.
-func replaceSentinel(err, from, to error) error {
-	if remote, isRemote := errors.AsType[*remoteError](err); isRemote && errors.Is(remote.causes[0], from) {
-		remote.causes[0] = to
-	}
-	return err
 }

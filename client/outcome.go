@@ -144,9 +144,9 @@ func (c *Client) ResolveIdentity(ctx context.Context, bucket, key string, identi
 		result, err := c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, ErrOutcomeUnknown)
 		return result.Outcome, err
 	})
+	err = convertWriteError(err, writeState{isResolving: true})
 	if failure, isWrapped := errors.AsType[*Error](err); isWrapped {
-		// ErrUnavailable would claim that the write is not committed.
-		failure.WriteID, failure.Err = identity.WriteID, replaceSentinel(failure.Err, ErrUnavailable, ErrOutcomeUnknown)
+		failure.WriteID = identity.WriteID
 	}
 	return outcome, err
 }

@@ -75,7 +75,8 @@ func (p *partPipeline) run(parent context.Context, firstStripe stripeData) (*pro
 	stopRenewals()
 	checksum := hasher.Sum128().Bytes()
 	part := &protocol.Part{PartId: p.partID, Size: uint64(p.source.offset), Checksum: checksum[:]}
-	return part, replaceSentinel(group.Wait(), ErrInvalidPart, ErrAttemptExpired)
+	err := group.Wait()
+	return part, convertWriteError(err, writeState{ownsPart: true})
 }
 
 // allocateStripe waits until the pipeline has room for another stripe. The depth
@@ -87,7 +88,9 @@ func (p *partPipeline) allocateStripe() stripeData {
 				return data
 			}
 		}
-		if p.inFlightCount--; <-p.durations < maxPromptStripeDuration {
+		p.inFlightCount--
+		duration := <-p.durations
+		if duration < maxPromptStripeDuration {
 			p.depth = min(p.depth+1, cap(p.durations))
 		} else {
 			p.depth = max(p.depth-1, 1)

@@ -118,7 +118,7 @@ func (c *Client) Stage(ctx context.Context, bucket, key string, source io.Reader
 
 func (s *StagedObject) stage(ctx context.Context, bucket, key string, source io.Reader) (*StagedObject, error) {
 	if err := s.stageVerifiedSource(ctx, bucket, key, source); err != nil {
-		return nil, wrapError("put", bucket, key, s.convertExpiry(ctx, err))
+		return nil, wrapError("put", bucket, key, s.convertError(ctx, err))
 	}
 	// A generated write ID is issued only now, so that a long upload does not age it.
 	if s.write == nil {
@@ -212,15 +212,14 @@ func (s *StagedObject) stageUpload(ctx context.Context, reader *sourceReader, fi
 	return s.client.finishPart(ctx, s.target, s.uploadID, s.part, ErrUnavailable)
 }
 
-// convertExpiry turns each error that staging again would resolve into ErrAttemptExpired.
-func (s *StagedObject) convertExpiry(ctx context.Context, err error) error {
-	if s.target.bucketID != 0 && errors.Is(err, ErrBucketNotFound) {
+// convertError classifies the error of a staging or a commit by what is known about s.
+func (s *StagedObject) convertError(ctx context.Context, err error) error {
+	state := writeState{hasUnansweredTry: s.isOutcomeUnknown.Load(), ownsUpload: true, ownsPart: true}
+	if (s.target.bucketID != 0) && errors.Is(err, ErrBucketNotFound) {
 		current, resolveErr := s.client.resolveBucket(ctx, s.target.bucket, s.target.incarnation)
-		if (resolveErr == nil) && (current != s.target.incarnation) {
-			return replaceSentinel(err, ErrBucketNotFound, ErrAttemptExpired)
-		}
+		state.isBucketRecreated = (resolveErr == nil) && (current != s.target.incarnation)
 	}
-	return replaceSentinel(replaceSentinel(err, ErrUploadNotFound, ErrAttemptExpired), ErrInvalidPart, ErrAttemptExpired)
+	return convertWriteError(err, state)
 }
 
 // Size returns the length of the content.
@@ -257,12 +256,8 @@ func (s *StagedObject) Commit(ctx context.Context, options CommitOptions) (Objec
 		return info, nil
 	case errors.Is(err, ErrOutcomeUnknown):
 		s.isOutcomeUnknown.Store(true)
-	case s.isOutcomeUnknown.Load():
-		for _, refusal := range refusalsOutsideLog {
-			err = replaceSentinel(err, refusal, ErrOutcomeUnknown)
-		}
 	}
-	return ObjectInfo{}, s.convertExpiry(ctx, err)
+	return ObjectInfo{}, s.convertError(ctx, err)
 }
 
 func (s *StagedObject) buildObject(options CommitOptions) (*protocol.Object, error) {
