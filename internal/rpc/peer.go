@@ -62,6 +62,9 @@ func (p *peer) submit(f *frame, pending *Pending, isBulk bool) error {
 // newDialError describes a request that was not sent because there is no connection.
 func newDialError(address string, cause error) error {
 	code := protocol.Code_UNAVAILABLE
+	if errors.Is(cause, ErrLocalResource) {
+		return fmt.Errorf("%w: %w", protocol.Errorf(code, "open a connection"), cause)
+	}
 	if protocol.GetCode(cause) == protocol.Code_UNAUTHENTICATED {
 		code = protocol.Code_UNAUTHENTICATED
 	}
@@ -128,7 +131,9 @@ func (p *peer) recordFailure(err error) {
 	defer p.mutex.Unlock()
 	p.reconnectDelay = min(max(2*p.reconnectDelay, minReconnectDelay), maxReconnectDelay)
 	p.dialError, p.nextDialTime = err, time.Now().Add(async.AddJitter(p.reconnectDelay, 50, 100))
-	p.isDown.Store(true)
+	if !errors.Is(err, ErrLocalResource) {
+		p.isDown.Store(true)
+	}
 }
 
 func (p *peer) isResponsive() bool {

@@ -294,12 +294,15 @@ func (r *reading) decode() error {
 	return erasure.Reconstruct(r.blocks, int(r.stripe.DataFragmentCount), indexes)
 }
 
-// describeFailures returns ErrUnreadable, unless a server refused access or was overloaded.
+// describeFailures returns ErrUnreadable, unless the cause is local, or a server refused access or was overloaded.
 func (r *reading) describeFailures() error {
 	var descriptions []string
 	for _, read := range r.calls {
 		if read.isInFlight || read.err == nil {
 			continue
+		}
+		if errors.Is(read.err, rpc.ErrLocalResource) {
+			return read.err
 		}
 		if isRefusal(read.err) || protocol.GetCode(read.err) == protocol.Code_OVERLOADED {
 			return fmt.Errorf("read fragment %s from disk %d: %w", read.fragmentID, read.diskID, read.err)

@@ -2,6 +2,7 @@ package stripeio
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -111,7 +112,13 @@ func (s *staging) run(ctx context.Context) error {
 	}
 }
 
+// addLastFailure explains err. A local failure among the latest writes replaces err, which would blame the servers.
 func (s *staging) addLastFailure(err error) error {
+	for _, write := range s.calls[max(len(s.calls)-2*len(s.fragments), 0):] {
+		if !write.isInFlight && errors.Is(write.err, rpc.ErrLocalResource) {
+			return write.err
+		}
+	}
 	if s.lastFailure == nil {
 		return err
 	}

@@ -1,12 +1,14 @@
 package stripeio
 
 import (
+	"errors"
 	"math"
 	"math/bits"
 	"sync"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 // journal/hedging.md gives the reasons for these values.
@@ -202,6 +204,9 @@ func (t *tracker) recordAnswerLocked(answered *call) {
 
 // recordFailure makes the call's disk or server a suspect, unless the error concerns only the request.
 func (t *tracker) recordFailure(failed *call) {
+	if errors.Is(failed.err, rpc.ErrLocalResource) {
+		return
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch protocol.GetCode(failed.err) {

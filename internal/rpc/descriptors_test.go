@@ -1,0 +1,76 @@
+package rpc
+
+import (
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+const testDescriptorLimit = 200
+
+// runWithDescriptorLimit runs test in a child process, so that the server's sockets do not count toward the limit.
+// The server never answers methodCustom.
+func runWithDescriptorLimit(t *testing.T, test func(f *fixture)) {
+	const addressVariable = "CPSTORE_TEST_SERVER_ADDRESS"
+	address := os.Getenv(addressVariable)
+	if address != "" {
+		limit := syscall.Rlimit{Cur: testDescriptorLimit, Max: testDescriptorLimit}
+		require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit))
+		options := PoolOptions{ClusterID: testClusterID, Credential: newCredential("user")}
+		test(&fixture{address: address, poolOptions: options})
+		return
+	}
+	f := startLoopback(t, false)
+	f.holdCalls(methodCustom, AccessKey)
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), addressVariable+"="+f.address)
+	output, err := child.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+// exhaustDescriptors returns the number of descriptors that were free.
+func exhaustDescriptors(t *testing.T) int {
+	for openCount := 0; ; openCount++ {
+		file, err := os.Open(os.DevNull)
+		if err != nil {
+			require.ErrorIs(t, err, syscall.EMFILE)
+			return openCount
+		}
+		t.Cleanup(func() { _ = file.Close() })
+	}
+}
+
+func TestPoolsCloseIdleConnectionsBeforeDescriptorLimit(t *testing.T) {
+	runWithDescriptorLimit(t, func(f *fixture) {
+		openCall, _ := f.startCall(f.newPool(t), Request{Method: methodCustom})
+		pools := make([]*Pool, 3*testDescriptorLimit)
+		for index := range pools {
+			pools[index] = f.newPool(t)
+		}
+		var group errgroup.Group
+		group.SetLimit(8)
+		for range 4 * len(pools) {
+			group.Go(func() error { return f.callEcho(pools[rand.N(len(pools))]) })
+		}
+		require.NoError(t, group.Wait())
+		require.False(t, openCall.IsDone(), "a connection with an open call was closed")
+		require.Greater(t, exhaustDescriptors(t), testDescriptorLimit/8)
+		require.NoError(t, f.callEcho(f.newPool(t)), "a dial must take the descriptor of an idle connection")
+	})
+}
+
+func TestDescriptorExhaustionIsNotAttributedToServer(t *testing.T) {
+	runWithDescriptorLimit(t, func(f *fixture) {
+		exhaustDescriptors(t)
+		pool := f.newPool(t)
+		err := f.callEcho(pool)
+		require.ErrorIs(t, err, ErrLocalResource)
+		require.ErrorContains(t, err, "limit of 200 file descriptors")
+		require.True(t, pool.IsResponsive(f.address))
+	})
+}
