@@ -19,7 +19,6 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
-	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
 )
@@ -37,12 +36,6 @@ const (
 	DefaultTimeout     = stripeio.DefaultTimeout
 	DefaultMemoryLimit = 256 << 20
 )
-
-// Config says how to reach a cluster and authenticate to it.
-type Config = config.Client
-
-// LoadConfig reads a client configuration file.
-func LoadConfig(path string) (Config, error) { return config.LoadClient(path) }
 
 // Client is a connection to one cluster. It is safe for concurrent use.
 type Client struct {
@@ -79,7 +72,8 @@ func New(config Config, options ...Option) (*Client, error) {
 		option(c)
 	}
 	var err error
-	if c.router, err = config.NewRouter(c.logger); err != nil {
+	c.router, err = config.newRouter(c.logger)
+	if err != nil {
 		return nil, &Error{Operation: "create client", Err: fmt.Errorf("%w: %w", ErrInvalidArgument, err)}
 	}
 	c.wallClock = c.router.ReadTime

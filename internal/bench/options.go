@@ -198,7 +198,7 @@ func (o *Options) newStore(clientIndex int) (store, error) {
 		native, err := client.New(o.Config)
 		return nativeStore{client: native, bucket: o.Bucket}, err
 	}
-	tlsConfig, err := o.Config.NewTLSConfig()
+	tlsConfig, err := config.Client(o.Config).NewTLSConfig()
 	if err != nil {
 		return nil, err
 	}

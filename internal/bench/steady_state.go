@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"slices"
 	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
 const (
@@ -24,7 +26,7 @@ func (g *generator) queryReclamationDelay() (time.Duration, error) {
 	if len(g.S3.Endpoints) > 0 {
 		return s3ReclamationDelay, nil
 	}
-	router, err := g.Config.NewRouter(slog.New(slog.DiscardHandler))
+	router, err := config.Client(g.Config).NewRouter(slog.New(slog.DiscardHandler))
 	if err != nil {
 		return 0, err
 	}

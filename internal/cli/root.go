@@ -16,6 +16,7 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/agent"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
 const configEnvironmentVariable = "CPSTORE_CONFIG"
@@ -154,7 +155,7 @@ func (a *application) runWithRouter(run func(ctx context.Context, router *routin
 		if err != nil {
 			return err
 		}
-		router, err := clientConfig.NewRouter(slog.New(slog.DiscardHandler))
+		router, err := config.Client(clientConfig).NewRouter(slog.New(slog.DiscardHandler))
 		if err != nil {
 			return err
 		}

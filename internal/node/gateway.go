@@ -17,7 +17,8 @@ const (
 // startGateway serves S3 with the node's credential; the handler checks each caller's grants.
 func (n *Node) startGateway() error {
 	logger := n.environment.Logger
-	store, err := client.New(n.getClientConfig(), client.WithMemoryLimit(gatewayMemoryLimit), client.WithLogger(logger))
+	clientConfig := client.Config(n.getClientConfig())
+	store, err := client.New(clientConfig, client.WithMemoryLimit(gatewayMemoryLimit), client.WithLogger(logger))
 	if err != nil {
 		return err
 	}

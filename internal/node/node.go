@@ -199,9 +199,10 @@ func (n *Node) connect() (err error) {
 	}
 	n.onClose(n.router.Close)
 	n.server = rpc.NewServer(rpc.ServerOptions{
-		ClusterID: n.config.ClusterID, TLS: n.tlsConfig, GetSecrets: n.getSecrets, IsAdmin: n.router.IsAdmin, Logger: logger, Registerer: n.registry,
-		TicketSecrets: n.config.NodeSecrets,
+		ClusterID: n.config.ClusterID, TLS: n.tlsConfig, GetSecrets: n.getSecrets, IsAdmin: n.router.IsAdmin,
+		Logger: logger, TicketSecrets: n.config.NodeSecrets,
 	})
+	registerRPCMetrics(n.registry, n.server)
 	n.onClose(n.server.Close)
 	sysctlAdvisor, _ := n.environment.Network.(rpc.SysctlAdvisor)
 	n.agent, err = agent.Open(agent.Options{

@@ -203,7 +203,7 @@ func (c *Call) encodeReply(kind frameKind, message Message, payload *buffer.Buff
 	c.reply.costBytes += cap(payload.GetBytes())
 	server, queuedBytes := c.connection.server, c.connection.sender.queuedBytes.Load()
 	if c.reply.costBytes > smallReplyBytes && !server.hasRoom(queuedBytes, server.replyBytes.Load(), int64(c.reply.costBytes)) {
-		server.overloadCounter.Inc()
+		server.overloadCount.Add(1)
 		return protocol.Errorf(protocol.Code_OVERLOADED, "server is overloaded: unread replies hold %d bytes, %d of them on this connection",
 			server.replyBytes.Load(), queuedBytes)
 	}

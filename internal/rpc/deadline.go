@@ -45,6 +45,6 @@ func (c *Call) CheckDeadline() error {
 	if c.deadline.IsZero() || (time.Until(c.deadline) > 0) {
 		return nil
 	}
-	c.connection.server.expiryCounter.Inc()
+	c.connection.server.expiryCount.Add(1)
 	return protocol.Errorf(protocol.Code_OVERLOADED, "the caller's timeout passed while the request was queued")
 }

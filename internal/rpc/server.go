@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
@@ -50,7 +48,6 @@ type ServerOptions struct {
 	// and queued replies. One connection may use a quarter of it. The default is 512 MiB.
 	MaxMemoryBytes int64
 	Logger         *slog.Logger
-	Registerer     prometheus.Registerer
 }
 
 // Server dispatches the calls of authenticated connections to handlers.
@@ -66,11 +63,11 @@ type Server struct {
 	activity activity
 	throttle admission.Throttle
 
-	throttleCounter         prometheus.Counter
-	expiryCounter           prometheus.Counter
-	overloadCounter         prometheus.Counter
-	handshakeFailureCounter prometheus.Counter
-	warningSampler          rate.Sometimes
+	throttleCount         atomic.Int64
+	expiryCount           atomic.Int64
+	overloadCount         atomic.Int64
+	handshakeFailureCount atomic.Int64
+	warningSampler        rate.Sometimes
 
 	// poller reads the connections of clients.
 	poller poller
@@ -103,29 +100,7 @@ func NewServer(options ServerOptions) *Server {
 		warningSampler: rate.Sometimes{First: 10, Interval: time.Second},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.registerMetrics(promauto.With(options.Registerer))
 	return s
-}
-
-func (s *Server) registerMetrics(factory promauto.Factory) {
-	s.overloadCounter = factory.NewCounter(prometheus.CounterOpts{
-		Name: "cpstore_rpc_overloaded_total", Help: "Requests refused because a memory limit was reached."})
-	s.throttleCounter = factory.NewCounter(prometheus.CounterOpts{
-		Name: "cpstore_rpc_throttled_total", Help: "Requests delayed in favor of other access keys."})
-	s.expiryCounter = factory.NewCounter(prometheus.CounterOpts{
-		Name: "cpstore_rpc_expired_total", Help: "Queued requests dropped because the caller's timeout had passed."})
-	s.handshakeFailureCounter = factory.NewCounter(prometheus.CounterOpts{
-		Name: "cpstore_rpc_handshake_failures_total", Help: "Connections that failed to authenticate."})
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cpstore_rpc_request_bytes", Help: "Memory charged to unanswered requests."},
-		func() float64 { return float64(s.requestBytes.Load() + s.nodeRequestBytes.Load()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cpstore_rpc_reply_bytes", Help: "Memory charged to queued replies."},
-		func() float64 { return float64(s.replyBytes.Load()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cpstore_rpc_connections", Help: "Open inbound connections."},
-		func() float64 {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			return float64(len(s.connections))
-		})
 }
 
 // handshakeSlot tracks one handshake in progress.
@@ -194,7 +169,7 @@ func (s *Server) startConnection(conn net.Conn, handshakeDone chan<- struct{}) {
 		err := c.runHandshake()
 		close(handshakeDone)
 		if err != nil {
-			s.handshakeFailureCounter.Inc()
+			s.handshakeFailureCount.Add(1)
 			if protocol.GetCode(err) != protocol.Code_INTERNAL {
 				s.logWarning("refused connection", "remote_address", conn.RemoteAddr(), "error", err)
 			}

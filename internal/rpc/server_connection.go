@@ -317,7 +317,7 @@ func (c *serverConnection) admitRequest(call *Call, p prefix, access Access) err
 	costBytes := int64(requestOverheadBytes + messageExpansionFactor*p.messageBytes + p.payloadBytes)
 	for waitTime := time.Duration(0); !c.hasRequestRoom(budget, costBytes); waitTime += admissionInterval {
 		if p.getBodyBytes() < largeRequestBytes || waitTime >= admissionTimeout || c.ctx.Err() != nil {
-			c.server.overloadCounter.Inc()
+			c.server.overloadCount.Add(1)
 			return protocol.Errorf(protocol.Code_OVERLOADED, "server is overloaded: unanswered requests hold %d bytes, %d of them on this connection",
 				budget.Load(), c.requestBytes.Load())
 		}

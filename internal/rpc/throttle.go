@@ -27,7 +27,7 @@ func (c *Call) RunThrottled(resourceIndex uint32, start func()) {
 		return
 	}
 	server := c.connection.server
-	server.throttleCounter.Inc()
+	server.throttleCount.Add(1)
 	server.goroutines.Go(func() {
 		c.ticket.WaitForSlot(c.Context())
 		err := c.CheckDeadline()

@@ -30,7 +30,7 @@ const revocationDelay = 2 * time.Second
 type fixture struct {
 	*testing.T
 	cluster      *simcluster.Cluster
-	clientConfig config.Client
+	clientConfig client.Config
 	// tlsConfig is nil without TLS.
 	tlsConfig *tls.Config
 	// user may read and write every bucket; administrator is not the cluster's first key.
@@ -49,7 +49,7 @@ func runWithAndWithoutTLS(t *testing.T, test func(*fixture)) {
 				})
 				f := &fixture{T: t, cluster: cluster, clientConfig: cluster.NewClientConfig("user")}
 				var err error
-				f.tlsConfig, err = f.clientConfig.NewTLSConfig()
+				f.tlsConfig, err = config.Client(f.clientConfig).NewTLSConfig()
 				require.NoError(t, err)
 				require.NoError(t, cluster.NewClient("admin").CreateBucket(t.Context(), "runs", client.BucketOptions{}))
 				f.user = f.createKey("user", false, admin.Grant{Bucket: "*", CanRead: true, CanWrite: true})

@@ -100,7 +100,7 @@ func (c *processCluster) applyInventory() error {
 	}
 	deployment, err := inventory.Write(listed, c.Directory, "")
 	if err == nil {
-		c.ClientConfig = deployment.Client
+		c.ClientConfig = client.Config(deployment.Client)
 	}
 	return err
 }

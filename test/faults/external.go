@@ -33,7 +33,8 @@ type ExternalOptions struct {
 func RunExternal(ctx context.Context, options ExternalOptions) (Report, error) {
 	r := &run{logger: options.Logger}
 	var err error
-	if r.router, err = options.Config.NewRouter(slog.New(slog.DiscardHandler)); err != nil {
+	r.router, err = config.Client(options.Config).NewRouter(slog.New(slog.DiscardHandler))
+	if err != nil {
 		return Report{}, err
 	}
 	defer r.router.Close()

@@ -74,7 +74,8 @@ func runWithFaults(ctx context.Context, target cluster, options Options, maxShor
 		}
 	}
 	var err error
-	if n.router, err = target.newClientConfig("admin").NewRouter(slog.New(slog.DiscardHandler)); err != nil {
+	n.router, err = config.Client(target.newClientConfig("admin")).NewRouter(slog.New(slog.DiscardHandler))
+	if err != nil {
 		return Report{}, err
 	}
 	defer n.router.Close()

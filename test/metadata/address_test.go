@@ -39,7 +39,7 @@ func changeMetadataAddresses(t *testing.T, f *fixture, movedCount int) {
 
 	clientConfig := f.NewClientConfig("client")
 	clientConfig.MetadataAddresses = addresses
-	router, err := clientConfig.NewRouter(nil)
+	router, err := config.Client(clientConfig).NewRouter(nil)
 	require.NoError(t, err)
 	defer router.Close()
 	_, err = admin.WaitUntilHealthy(f.newContext(time.Minute), router)

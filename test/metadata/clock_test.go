@@ -192,7 +192,7 @@ func TestServersCheckCertificatesAgainstClusterTime(t *testing.T) {
 		const offset = 11 * 365 * 24 * time.Hour
 		clientConfig := f.NewClientConfig("skewed")
 		clientConfig.WallClock = func() time.Time { return time.Now().Add(offset) }
-		router, err := clientConfig.NewRouter(nil)
+		router, err := config.Client(clientConfig).NewRouter(nil)
 		require.NoError(t, err)
 		defer router.Close()
 		_, err = router.WaitForView(f.newContext(time.Second), 1)
@@ -217,7 +217,7 @@ func TestProcessesWithResetClocksConnectOverTLS(t *testing.T) {
 		offset := time.Until(time.Unix(0, 0))
 		clientConfig := f.NewClientConfig("skewed")
 		clientConfig.WallClock = func() time.Time { return time.Now().Add(offset) }
-		router, err := clientConfig.NewRouter(nil)
+		router, err := config.Client(clientConfig).NewRouter(nil)
 		require.NoError(t, err)
 		defer router.Close()
 		_, err = router.WaitForView(f.newContext(time.Second), 1)

@@ -34,7 +34,7 @@ func (f *fixture) newRouterWithGrant(grant admin.Grant) *routing.Router {
 	require.NoError(f.t, err)
 	clientConfig := f.NewClientConfig("pipeline")
 	clientConfig.AccessKey, clientConfig.SecretKey = key.ID, key.Secret
-	router, err := clientConfig.NewRouter(nil)
+	router, err := config.Client(clientConfig).NewRouter(nil)
 	require.NoError(f.t, err)
 	f.t.Cleanup(router.Close)
 	return router
@@ -179,7 +179,7 @@ func TestNodesCannotProposeLeaderOperations(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		clientConfig := f.NewClientConfig("other-node")
 		clientConfig.AccessKey, clientConfig.SecretKey = protocol.NodeKeyID, f.listMetadataNodes()[0].Config.NodeSecrets[0]
-		router, err := clientConfig.NewRouter(nil)
+		router, err := config.Client(clientConfig).NewRouter(nil)
 		require.NoError(t, err)
 		defer router.Close()
 		_, err = f.proposeCommand(router, &protocol.Command{Operation: &protocol.Command_AbortAttempts{AbortAttempts: &protocol.AbortAttempts{}}})

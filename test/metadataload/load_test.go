@@ -254,7 +254,7 @@ func BenchmarkMetadata(b *testing.B) {
 	l.store = l.cluster.NewClient()
 	require.NoError(b, l.store.CreateBucket(b.Context(), bucketName, client.BucketOptions{}))
 	for range routerCount {
-		router, err := l.cluster.ClientConfig.NewRouter(nil)
+		router, err := config.Client(l.cluster.ClientConfig).NewRouter(nil)
 		require.NoError(b, err)
 		b.Cleanup(router.Close)
 		view, err := router.Refresh(b.Context())

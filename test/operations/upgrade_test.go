@@ -136,7 +136,7 @@ func buildProgram(t *testing.T, moduleDirectory, packagePath string) string {
 func (d *deployment) getRevision() uint32 {
 	clientConfig, err := client.LoadConfig(d.getClientPath())
 	require.NoError(d.t, err)
-	router, err := clientConfig.NewRouter(slog.New(slog.DiscardHandler))
+	router, err := config.Client(clientConfig).NewRouter(slog.New(slog.DiscardHandler))
 	require.NoError(d.t, err)
 	defer router.Close()
 	status, err := admin.GetStatus(d.t.Context(), router)

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
+	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cli/supervisor"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/config/inventory"
@@ -47,7 +48,7 @@ type Node struct {
 type Cluster struct {
 	Description
 	Directory    string
-	ClientConfig config.Client
+	ClientConfig client.Config
 	lock         io.Closer
 }
 
@@ -92,7 +93,7 @@ func (c *Cluster) start(ctx context.Context, executable string, options Options,
 	if err := config.WriteFile(GetOptionsPath(c.Directory), options); err != nil {
 		return err
 	}
-	c.ClientConfig = deployment.Client
+	c.ClientConfig = client.Config(deployment.Client)
 	c.Description = Description{S3Endpoints: []string{}, AccessKey: deployment.Client.AccessKey, SecretKey: deployment.Client.SecretKey}
 	for _, server := range nodes.Servers {
 		node := &Node{

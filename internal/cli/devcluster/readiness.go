@@ -27,12 +27,12 @@ const (
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
-	router, err := c.ClientConfig.NewRouter(slog.New(slog.DiscardHandler))
+	router, err := config.Client(c.ClientConfig).NewRouter(slog.New(slog.DiscardHandler))
 	if err != nil {
 		return err
 	}
 	defer router.Close()
-	tlsConfig, err := c.ClientConfig.NewTLSConfig()
+	tlsConfig, err := config.Client(c.ClientConfig).NewTLSConfig()
 	if err != nil {
 		return err
 	}
@@ -111,7 +111,7 @@ func (c *Cluster) probeCluster(ctx context.Context, router *routing.Router) erro
 
 // updateSettings stores only the settings that differ from previous, to keep the changes of `cpstore settings`.
 func (c *Cluster) updateSettings(ctx context.Context, previous, next config.Settings) error {
-	router, err := c.ClientConfig.NewRouter(slog.New(slog.DiscardHandler))
+	router, err := config.Client(c.ClientConfig).NewRouter(slog.New(slog.DiscardHandler))
 	if err != nil {
 		return err
 	}

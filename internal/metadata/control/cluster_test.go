@@ -290,7 +290,7 @@ func TestClientKeyIsLimitedToItsGrantsAndRevocable(t *testing.T) {
 		writer, err := client.New(keyConfig)
 		require.NoError(t, err)
 		defer writer.Close()
-		router, err := keyConfig.NewRouter(nil)
+		router, err := config.Client(keyConfig).NewRouter(nil)
 		require.NoError(t, err)
 		defer router.Close()
 
@@ -330,7 +330,7 @@ func TestThousandNodesShareEpochs(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		nodeConfig := c.GetNode("storage-1").Config.GetClientConfig()
 		nodeConfig.Dial = c.NewClientConfig("fleet").Dial
-		router, err := nodeConfig.NewRouter(nil)
+		router, err := config.Client(nodeConfig).NewRouter(nil)
 		require.NoError(t, err)
 		defer router.Close()
 

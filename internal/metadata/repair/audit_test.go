@@ -37,7 +37,7 @@ func (f *fixture) deleteFirstFragment(key string) {
 	clientConfig := f.NewClientConfig("node")
 	clientConfig.AccessKey = protocol.NodeKeyID
 	clientConfig.SecretKey = f.getStorageNode(1).Config.NodeSecrets[0]
-	router, err := clientConfig.NewRouter(nil)
+	router, err := config.Client(clientConfig).NewRouter(nil)
 	require.NoError(f.t, err)
 	defer router.Close()
 	stripe := f.lookUpStripe(key)

@@ -244,7 +244,7 @@ func TestReportsAreAuthorizedAndVerified(t *testing.T) {
 		require.NoError(t, err)
 		clientConfig := f.NewClientConfig("other")
 		clientConfig.AccessKey, clientConfig.SecretKey = key.ID, key.Secret
-		router, err := clientConfig.NewRouter(nil)
+		router, err := config.Client(clientConfig).NewRouter(nil)
 		require.NoError(t, err)
 		defer router.Close()
 		for _, request := range []rpc.Request{report, {Method: protocol.Method_CHECK_SHARD, Message: &protocol.CheckShardRequest{}}} {

@@ -171,10 +171,10 @@ func (c *Cluster) GetNode(name string) *Node {
 }
 
 // NewClientConfig returns an administrator's configuration that dials from the named host.
-func (c *Cluster) NewClientConfig(host string) config.Client {
+func (c *Cluster) NewClientConfig(host string) client.Config {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	clientConfig := c.adminConfig
+	clientConfig := client.Config(c.adminConfig)
 	clientConfig.Dial = c.Network.Host(host).Dial
 	return clientConfig
 }
@@ -189,7 +189,7 @@ func (c *Cluster) NewClient(host string) *client.Client {
 
 // NewRouter returns an administrator's router on the named host. It closes when the test ends.
 func (c *Cluster) NewRouter(host string) *routing.Router {
-	router, err := c.NewClientConfig(host).NewRouter(c.newLogger())
+	router, err := config.Client(c.NewClientConfig(host)).NewRouter(c.newLogger())
 	require.NoError(c.t, err)
 	c.t.Cleanup(router.Close)
 	return router

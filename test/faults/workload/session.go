@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -23,19 +24,19 @@ type session struct {
 }
 
 func (w *Workload) newSession(name string) (*session, error) {
-	config := w.options.NewClientConfig(name)
-	tlsConfig, err := config.NewTLSConfig()
+	clientConfig := w.options.NewClientConfig(name)
+	tlsConfig, err := config.Client(clientConfig).NewTLSConfig()
 	if err != nil {
 		return nil, err
 	}
-	dial := config.Dial
+	dial := clientConfig.Dial
 	if dial == nil {
 		dial = rpc.TCP{}.Dial
 	}
-	if config.WallClock == nil {
-		config.WallClock = time.Now
+	if clientConfig.WallClock == nil {
+		clientConfig.WallClock = time.Now
 	}
-	native, err := client.New(config)
+	native, err := client.New(clientConfig)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +53,7 @@ func (w *Workload) newSession(name string) (*session, error) {
 		native: nativeStore{Client: native, name: name},
 		s3: s3Store{
 			name: name + "/s3", endpoints: w.options.S3Endpoints, transport: transport,
-			signer: sigv4.NewSigner(config.AccessKey, config.SecretKey, "us-east-1"), wallClock: config.WallClock,
+			signer: sigv4.NewSigner(clientConfig.AccessKey, clientConfig.SecretKey, "us-east-1"), wallClock: clientConfig.WallClock,
 		},
 		ctx: ctx,
 		close: sync.OnceFunc(func() {
