@@ -8,11 +8,14 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
+	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // admitOperation precedes the first request of an operation. See admission.Limiter.AdmitOperation.
 func (c *Client) admitOperation(ctx context.Context, t target, plan admission.Plan) (admission.Step, error) {
+	span := tracing.StartSpan(ctx, "admission")
+	defer span.EndWait(nil)
 	step, err := c.limiter.AdmitOperation(ctx, c.router.GetLeaderAddress(c.getShardID(t)), plan)
 	return step, convertAdmissionError(ctx, err)
 }

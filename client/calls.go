@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -156,7 +157,21 @@ func (c *Client) proposeCommand(ctx context.Context, t target, command *protocol
 	command.BucketId, command.Key = t.bucketID, t.key
 	request, result := &protocol.ProposeRequest{ShardId: c.getShardID(t), Command: command}, &protocol.CommandResult{}
 	request.ReaderId = readsession.GetAccess(ctx).ReaderID
-	return result, c.callGroup(ctx, request.ShardId, rpc.Request{Method: protocol.Method_PROPOSE, Message: request, Response: result}, undecided)
+	call := rpc.Request{Method: protocol.Method_PROPOSE, Message: request, Response: result}
+	call.CallLog = tracing.NewCallLog(ctx)
+	span := tracing.StartSpan(ctx, getStageName(command))
+	defer span.EndWait(call.CallLog)
+	return result, c.callGroup(ctx, request.ShardId, call, undecided)
+}
+
+func getStageName(command *protocol.Command) string {
+	switch command.Operation.(type) {
+	case *protocol.Command_Commit, *protocol.Command_Delete:
+		return "commit"
+	case *protocol.Command_AttachAttempt:
+		return "attach_stripe"
+	}
+	return "update_metadata"
 }
 
 // sleepBeforeRetry waits for a jittered delay that doubles with retryIndex, and reports whether ctx is still active.

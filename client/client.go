@@ -47,6 +47,7 @@ type Client struct {
 	logger    *slog.Logger
 	memory    memoryBudget
 	leases    leaseKeeper
+	tracer    tracer
 	isClosed  atomic.Bool
 }
 
@@ -68,9 +69,11 @@ func WithLogger(logger *slog.Logger) Option {
 func New(config Config, options ...Option) (*Client, error) {
 	c := &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), logger: slog.New(slog.DiscardHandler)}
 	c.memory.setLimit(DefaultMemoryLimit)
+	c.tracer.slowThreshold = DefaultSlowRequestThreshold
 	for _, option := range options {
 		option(c)
 	}
+	c.tracer.initialize(c.logger)
 	var err error
 	c.router, err = config.newRouter(c.logger)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/curlew-genomics/cpstore/internal/base/localfile"
+	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 )
 
 // PutFile is Put from a file. It fails with ErrFileChanged, and commits nothing, if a
@@ -41,15 +42,21 @@ func (c *Client) GetFile(ctx context.Context, bucket, key, path string, options 
 		return ObjectInfo{}, err
 	}
 	defer reader.Close()
+	// WriteFile syncs and renames the file after its callback.
+	var syncSpan tracing.Span
 	err = localfile.WriteFile(ctx, path, func(file *os.File, isTemporary bool) error {
 		if isTemporary {
-			return copyToFile(file, reader, options.Progress)
+			err := copyToFile(file, reader, options.Progress)
+			syncSpan = tracing.StartSpan(reader.ctx, "sync_destination")
+			return err
 		}
 		localfile.EnlargePipe(file)
 		_, err := reader.WriteTo(progressWriter{file, options.Progress})
 		return err
 	})
+	syncSpan.End()
 	if err != nil {
+		reader.recordFailure(err)
 		return ObjectInfo{}, wrapError("get", bucket, key, convertLocalError(ctx, err))
 	}
 	return reader.Info(), nil

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
+	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -68,25 +70,33 @@ type Reader struct {
 	stream           stream
 	closeOnce        sync.Once
 	provisionalFetch *provisionalFetch
+	// traced ends at Close, with firstFailure.
+	traced       *tracedOperation
+	firstFailure atomic.Pointer[error]
 }
 
 // Get opens the key's current version. If the object or the range has at most 256 KiB, it may start to fetch
 // the data before the first read. ctx governs the Reader until it is closed.
 func (c *Client) Get(ctx context.Context, bucket, key string, options GetOptions) (reader *Reader, err error) {
+	ctx, traced := c.startOperation(ctx, "get", bucket, key)
 	err = c.useKey(ctx, "get", bucket, key, func(t target) error {
 		c.transfer.PreconnectServers()
 		fetch := &provisionalFetch{client: c, ctx: ctx}
-		reader, err = c.openReader(ctx, t, options, fetch)
+		reader, err = c.openReader(ctx, t, options, fetch, traced)
 		if err != nil || reader.isInline {
 			fetch.stop()
 		}
 		return err
 	})
-	return reader, err
+	if err != nil {
+		c.endOperation(traced, err)
+		return nil, err
+	}
+	return reader, nil
 }
 
 func (c *Client) openReader(
-	ctx context.Context, t target, options GetOptions, fetch *provisionalFetch,
+	ctx context.Context, t target, options GetOptions, fetch *provisionalFetch, traced *tracedOperation,
 ) (*Reader, error) {
 	// A whole read of a multipart object needs the parts for their checksums.
 	request := &protocol.LookupRequest{Length: MaxObjectBytes, IncludeParts: options.IncludeParts || options.Range == nil}
@@ -114,6 +124,7 @@ func (c *Client) openReader(
 	r.locations = locations{client: c, target: t, version: info.Version, size: info.Size}
 	r.stream.reader = r
 	r.provisionalFetch = fetch
+	r.traced = traced
 	if options.Range == nil {
 		r.stream.restart(0, info.Size)
 	} else if err := r.SetRange(*options.Range); err != nil {
@@ -176,13 +187,16 @@ func (r *Reader) WriteTo(writer io.Writer) (int64, error) {
 		} else if err != nil {
 			return totalCount, r.wrapError(err)
 		}
+		span := tracing.StartSpan(r.ctx, "write_destination")
 		writtenCount, err := writer.Write(piece.Bytes)
+		span.End()
 		totalCount += int64(writtenCount)
 		if err == nil && writtenCount < len(piece.Bytes) {
 			err = io.ErrShortWrite
 		}
 		r.stream.returnPiece(piece, writtenCount)
 		if err != nil {
+			r.recordFailure(err)
 			return totalCount, err
 		}
 	}
@@ -252,6 +266,12 @@ func (r *Reader) Close() error {
 		if !r.isInline {
 			r.client.leases.removeReader(r)
 		}
+		var err error
+		failure := r.firstFailure.Load()
+		if failure != nil {
+			err = *failure
+		}
+		r.client.endOperation(r.traced, err)
 	})
 	return nil
 }
@@ -265,5 +285,9 @@ func (r *Reader) wrapError(err error) error {
 	} else if r.ctx.Err() != nil {
 		err = convertError(r.ctx, r.ctx.Err(), ErrUnavailable)
 	}
-	return r.locations.target.wrapError("get", err)
+	err = r.locations.target.wrapError("get", err)
+	r.recordFailure(err)
+	return err
 }
+
+func (r *Reader) recordFailure(err error) { r.firstFailure.CompareAndSwap(nil, &err) }

@@ -122,6 +122,8 @@ func (c *Client) Delete(ctx context.Context, bucket, key string, options DeleteO
 	if err := options.validate(); err != nil {
 		return Outcome{}, wrapError("delete", bucket, key, err)
 	}
+	ctx, traced := c.startOperation(ctx, "delete", bucket, key)
+	defer func() { c.endOperation(traced, err) }()
 	err = c.useWrite(ctx, "delete", bucket, key, options.Identity, func(t target, write *protocol.Write) error {
 		operation := &protocol.Command_Delete{Delete: &protocol.Delete{Write: write, Condition: options.encode()}}
 		outcome, err = c.proposeWrite(ctx, "delete", t, write, &protocol.Command{Operation: operation})

@@ -53,6 +53,15 @@ type CommitOptions struct {
 // If source is an *os.File of a regular file that changes while it is read, Put fails with ErrFileChanged.
 // If the staged data expires and source is an io.Seeker, Put stages it again.
 func (c *Client) Put(ctx context.Context, bucket, key string, source io.Reader, options PutOptions) (ObjectInfo, error) {
+	ctx, traced := c.startOperation(ctx, "put", bucket, key)
+	info, err := c.stageAndCommit(ctx, bucket, key, source, options)
+	c.endOperation(traced, err)
+	return info, err
+}
+
+func (c *Client) stageAndCommit(
+	ctx context.Context, bucket, key string, source io.Reader, options PutOptions,
+) (ObjectInfo, error) {
 	seeker, isSeekable := source.(io.Seeker)
 	var startOffset int64
 	if isSeekable {
@@ -69,7 +78,7 @@ func (c *Client) Put(ctx context.Context, bucket, key string, source io.Reader, 
 			}
 		}
 		if err == nil {
-			info, err = staged.Commit(ctx, CommitOptions{})
+			info, err = staged.commitContent(ctx, CommitOptions{})
 		}
 		// An expired attempt can never commit, so the next one starts with no unknown outcome.
 		if !errors.Is(err, ErrAttemptExpired) || !isSeekable || stageCount == maxStageCount {
@@ -113,7 +122,10 @@ type StagedObject struct {
 
 // Stage is the first half of Put: it makes the source durable, but not visible.
 func (c *Client) Stage(ctx context.Context, bucket, key string, source io.Reader, options PutOptions) (*StagedObject, error) {
-	return (&StagedObject{client: c, options: options}).stage(ctx, bucket, key, source)
+	ctx, traced := c.startOperation(ctx, "stage", bucket, key)
+	staged, err := (&StagedObject{client: c, options: options}).stage(ctx, bucket, key, source)
+	c.endOperation(traced, err)
+	return staged, err
 }
 
 func (s *StagedObject) stage(ctx context.Context, bucket, key string, source io.Reader) (*StagedObject, error) {
@@ -238,6 +250,13 @@ func (s *StagedObject) Abandon() { s.isAbandoned.Store(true) }
 // Commit makes the content the key's current version, if the condition holds.
 // It may be repeated, and then returns the same outcome. It does not stage again after ErrAttemptExpired.
 func (s *StagedObject) Commit(ctx context.Context, options CommitOptions) (ObjectInfo, error) {
+	ctx, traced := s.client.startOperation(ctx, "commit", s.target.bucket, s.target.key)
+	info, err := s.commitContent(ctx, options)
+	s.client.endOperation(traced, err)
+	return info, err
+}
+
+func (s *StagedObject) commitContent(ctx context.Context, options CommitOptions) (ObjectInfo, error) {
 	object, err := s.buildObject(options)
 	if s.isAbandoned.Load() {
 		err = fmt.Errorf("%w: the staged object was abandoned", ErrInvalidArgument)

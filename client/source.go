@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
+	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -109,6 +110,8 @@ func (r *sourceReader) readFirstStripe(ctx context.Context) (stripeData, error) 
 // fillStripe reads into data after its first filledCount bytes, shortens it at the
 // end of the source, and sets isAtEnd. It releases data if it fails.
 func (r *sourceReader) fillStripe(ctx context.Context, data stripeData, filledCount int) error {
+	span := tracing.StartSpan(ctx, "read_source")
+	defer span.End()
 	if r.hasLookahead && filledCount < len(data.Bytes) {
 		data.Bytes[filledCount], r.hasLookahead = r.lookahead[0], false
 		filledCount++

@@ -57,6 +57,8 @@ func (c *Client) Stat(ctx context.Context, bucket, key string) (ObjectInfo, erro
 
 // StatWithOptions is Stat with options.
 func (c *Client) StatWithOptions(ctx context.Context, bucket, key string, options StatOptions) (info ObjectInfo, err error) {
+	ctx, traced := c.startOperation(ctx, "stat", bucket, key)
+	defer func() { c.endOperation(traced, err) }()
 	err = c.useKey(ctx, "stat", bucket, key, func(t target) error {
 		info, _, err = c.lookUpInfo(ctx, t, &protocol.LookupRequest{IncludeParts: options.IncludeParts}, nil)
 		return err

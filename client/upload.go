@@ -99,6 +99,7 @@ type StagedPart struct {
 // StagePart makes the source durable as a candidate for the part with the given number.
 func (c *Client) StagePart(ctx context.Context, bucket, key, uploadID string, number int, source io.Reader, options PartOptions) (*StagedPart, error) {
 	staged := &StagedPart{client: c}
+	ctx, traced := c.startOperation(ctx, "stage_part", bucket, key)
 	err := c.useUpload(ctx, "stage part of", bucket, key, uploadID, func(t target, uploadID []byte) error {
 		if number < 1 || number > MaxPartCount {
 			return fmt.Errorf("%w: part number is %d, expected 1 to %d", ErrInvalidArgument, number, MaxPartCount)
@@ -115,6 +116,7 @@ func (c *Client) StagePart(ctx context.Context, bucket, key, uploadID string, nu
 		staged.part, err = c.newPartPipeline(t, uploadID, reader, options.Progress).run(ctx, stripeData{})
 		return err
 	})
+	c.endOperation(traced, err)
 	if err != nil {
 		return nil, err
 	}
@@ -168,6 +170,8 @@ type CompleteOptions struct {
 // has been replaced since. Repeating it with the same Identity returns the first result.
 func (c *Client) CompleteUpload(ctx context.Context, bucket, key, uploadID string, parts []PartInfo, options CompleteOptions) (info ObjectInfo, err error) {
 	const operation = "complete upload of"
+	ctx, traced := c.startOperation(ctx, "complete_upload", bucket, key)
+	defer func() { c.endOperation(traced, err) }()
 	err = c.useUpload(ctx, operation, bucket, key, uploadID, func(t target, uploadID []byte) error {
 		if err := options.validate(); err != nil {
 			return err

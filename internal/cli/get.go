@@ -24,7 +24,9 @@ func (a *application) newGetCommand() *cobra.Command {
 			}
 			info, err := a.getObject(ctx, store, bucket, key, path, options)
 			// A result line on the standard output would become part of the content.
-			if err != nil || path == standardStreamPath {
+			hasResultLine := (err == nil) && (path != standardStreamPath)
+			a.printTrace(hasResultLine)
+			if !hasResultLine {
 				return err
 			}
 			return a.printObject(info)
@@ -34,6 +36,7 @@ func (a *application) newGetCommand() *cobra.Command {
 		options.Range, err = parseRange(text)
 		return err
 	})
+	a.tracing.addFlag(command)
 	return command
 }
 

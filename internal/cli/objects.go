@@ -24,6 +24,7 @@ type objectResult struct {
 	ModifiedAt   time.Time         `json:"modified_at,omitzero"`
 	WriteID      client.WriteID    `json:"write_id,omitzero"`
 	UserMetadata map[string]string `json:"user_metadata,omitempty"`
+	Stages       []stageResult     `json:"stages,omitempty"`
 }
 
 type outcomeResult struct {
@@ -45,7 +46,9 @@ func (a *application) printObject(info client.ObjectInfo) error {
 	if len(info.UserMetadata) > 0 {
 		metadata = fmt.Sprintf("  metadata=%q", info.UserMetadata)
 	}
-	return a.printResult(newObjectResult(info), "%s/%s  version=%d  size=%d  modified=%s  write_id=%s%s",
+	result := newObjectResult(info)
+	result.Stages = newStageResults(a.tracing.trace)
+	return a.printResult(result, "%s/%s  version=%d  size=%d  modified=%s  write_id=%s%s",
 		info.Bucket, quoteText(info.Key), info.Version, info.Size, formatTime(info.ModifiedAt), info.WriteID, metadata)
 }
 

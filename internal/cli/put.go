@@ -40,6 +40,7 @@ func (a *application) newPutCommand() *cobra.Command {
 		},
 	}
 	addWriteFlags(command, &p.options.Identity, &p.options.Condition)
+	a.tracing.addFlag(command)
 	flags := command.Flags()
 	flags.BoolVar(&p.options.IfAbsent, "if-absent", false, "succeed only if the key does not exist")
 	flags.Func("metadata", "user metadata as `NAME=VALUE`; repeatable", p.addMetadata)
@@ -99,6 +100,7 @@ func (p *putCommand) putObject(
 		info, err = p.putPath(ctx, store, bucket, key, arguments[0], bar)
 	}
 	bar.close()
+	p.printTrace(err == nil)
 	if err != nil {
 		return err
 	}

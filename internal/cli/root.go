@@ -29,6 +29,7 @@ type application struct {
 	stdin          io.Reader
 	stdout, stderr io.Writer
 	signals        signalState
+	tracing        traceState
 	loadConfig     func(path string) (client.Config, error)
 	// hasStarted separates cobra's usage errors from the errors of a running command.
 	hasStarted bool
@@ -139,7 +140,7 @@ func (a *application) runWithClient(run func(ctx context.Context, store *client.
 		if err != nil {
 			return err
 		}
-		store, err := client.New(clientConfig)
+		store, err := client.New(clientConfig, a.tracing.getClientOptions()...)
 		if err != nil {
 			return err
 		}

@@ -23,6 +23,7 @@ func (n *Node) startGateway() error {
 		return err
 	}
 	n.closers = append(n.closers, store.Close)
+	registerClientMetrics(n.registry, store)
 	listener, err := n.environment.Network.Listen(cmp.Or(n.config.ListenAddress, n.config.Address))
 	if err != nil {
 		return err

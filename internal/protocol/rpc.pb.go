@@ -534,8 +534,10 @@ type Handshake struct {
 	// The server's refusal, after which it closes the connection.
 	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	// Unless call_id is 0, the server runs method with an empty message once it has accepted the client.
-	Method        Method `protobuf:"varint,6,opt,name=method,proto3,enum=cpstore.Method" json:"method,omitempty"`
-	CallId        uint64 `protobuf:"varint,7,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	Method Method `protobuf:"varint,6,opt,name=method,proto3,enum=cpstore.Method" json:"method,omitempty"`
+	CallId uint64 `protobuf:"varint,7,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// The client accepts answers that carry the server's queue and service time.
+	AcceptsTiming bool `protobuf:"varint,8,opt,name=accepts_timing,json=acceptsTiming,proto3" json:"accepts_timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +621,13 @@ func (x *Handshake) GetCallId() uint64 {
 	return 0
 }
 
+func (x *Handshake) GetAcceptsTiming() bool {
+	if x != nil {
+		return x.AcceptsTiming
+	}
+	return false
+}
+
 var File_rpc_proto protoreflect.FileDescriptor
 
 const file_rpc_proto_rawDesc = "" +
@@ -634,7 +643,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"2\n" +
 	"\fAnnouncement\x12\"\n" +
 	"\rled_group_ids\x18\x01 \x03(\rR\vledGroupIds\"\a\n" +
-	"\x05Empty\"\xd5\x01\n" +
+	"\x05Empty\"\xfc\x01\n" +
 	"\tHandshake\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x15\n" +
@@ -643,7 +652,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\x05proof\x18\x04 \x01(\fR\x05proof\x12$\n" +
 	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12'\n" +
 	"\x06method\x18\x06 \x01(\x0e2\x0f.cpstore.MethodR\x06method\x12\x17\n" +
-	"\acall_id\x18\a \x01(\x04R\x06callId*\x95\x06\n" +
+	"\acall_id\x18\a \x01(\x04R\x06callId\x12%\n" +
+	"\x0eaccepts_timing\x18\b \x01(\bR\racceptsTiming*\x95\x06\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +

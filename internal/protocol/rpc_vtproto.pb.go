@@ -108,6 +108,7 @@ func (m *Handshake) CloneVT() *Handshake {
 	r.Error = m.Error.CloneVT()
 	r.Method = m.Method
 	r.CallId = m.CallId
+	r.AcceptsTiming = m.AcceptsTiming
 	if rhs := m.Nonce; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -251,6 +252,9 @@ func (this *Handshake) EqualVT(that *Handshake) bool {
 		return false
 	}
 	if this.CallId != that.CallId {
+		return false
+	}
+	if this.AcceptsTiming != that.AcceptsTiming {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -497,6 +501,16 @@ func (m *Handshake) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsTiming {
+		i--
+		if m.AcceptsTiming {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.CallId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallId))
 		i--
@@ -650,6 +664,9 @@ func (m *Handshake) SizeVT() (n int) {
 	}
 	if m.CallId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallId))
+	}
+	if m.AcceptsTiming {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1371,6 +1388,26 @@ func (m *Handshake) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsTiming", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsTiming = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

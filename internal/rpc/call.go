@@ -97,6 +97,9 @@ type Call struct {
 	isOneWay   bool
 	isAnswered atomic.Bool
 	reply      frame
+	// arrivalTime is that of the request's prefix.
+	arrivalTime      time.Time
+	queueNanoseconds atomic.Int64
 	// deadline is zero if the caller sent no timeout.
 	deadline time.Time
 	// share is sent in the method field of the answer.
@@ -195,10 +198,13 @@ func (c *Call) answer(kind frameKind, message Message, payload *buffer.Buffer) {
 
 func (c *Call) encodeReply(kind frameKind, message Message, payload *buffer.Buffer) error {
 	c.reply.ownedPayload = payload
-	p := prefix{kind: kind, method: protocol.Method(c.share), callID: c.id}
+	p := prefix{kind: kind, method: protocol.Method(c.share), callID: c.id, hasTiming: c.connection.acceptsTiming}
 	err := c.reply.encode(p, message, [][]byte{payload.GetBytes()}, false)
 	if err != nil {
 		return protocol.Errorf(protocol.Code_INTERNAL, "cannot send the reply: %v", err)
+	}
+	if p.hasTiming {
+		c.reply.setTiming(c.measureTiming())
 	}
 	c.reply.costBytes += cap(payload.GetBytes())
 	server, queuedBytes := c.connection.server, c.connection.sender.queuedBytes.Load()

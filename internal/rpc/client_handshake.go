@@ -14,7 +14,8 @@ type clientHandshake struct {
 	options *PoolOptions
 	tickets *ticketCache
 	// embedCall, if set, may add a call to the first message of a short handshake.
-	embedCall func(hello *protocol.Handshake)
+	embedCall     func(hello *protocol.Handshake)
+	acceptsTiming bool
 
 	// stream carries the frames. stageProof sets it and transcript.
 	stream     io.ReadWriter
@@ -42,6 +43,7 @@ func (h *clientHandshake) stageProof(address string) (err error) {
 		}
 	}
 	hello := &protocol.Handshake{ClusterId: h.options.ClusterID, KeyId: credential.KeyID, Nonce: newNonce()}
+	hello.AcceptsTiming = h.acceptsTiming
 	response := hello
 	var challenge *protocol.Handshake
 	if !usesShortHandshake(h.stream) {

@@ -24,21 +24,23 @@ func encodeTimeout(deadline time.Time) uint64 {
 	return uint64(timeoutMs) << timeoutShift
 }
 
-// decodeDeadline returns the deadline of a call that has just arrived, or the zero time.
-func decodeDeadline(callID uint64) time.Time {
+// decodeDeadline returns the deadline of a call that arrived at arrivalTime, or the zero time.
+func decodeDeadline(callID uint64, arrivalTime time.Time) time.Time {
 	timeoutMs := callID >> timeoutShift
 	if timeoutMs == 0 {
 		return time.Time{}
 	}
-	return time.Now().Add(time.Duration(timeoutMs) * time.Millisecond)
+	return arrivalTime.Add(time.Duration(timeoutMs) * time.Millisecond)
 }
 
 // GetDeadline returns the time at which the caller stops waiting, or the zero time.
 func (c *Call) GetDeadline() time.Time { return c.deadline }
 
 // CheckDeadline returns an error that implies no effect if the caller no longer waits for the answer, because its
-// timeout has passed or its connection has closed. A handler calls it when the request leaves a queue.
+// timeout has passed or its connection has closed. A handler calls it when the request leaves a queue,
+// so it includes RecordDequeue.
 func (c *Call) CheckDeadline() error {
+	c.RecordDequeue()
 	if c.Context().Err() != nil {
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "the connection closed while the request was queued")
 	}

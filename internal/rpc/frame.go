@@ -38,10 +38,16 @@ type prefix struct {
 	messageBytes int
 	payloadBytes int
 	callID       uint64
+	// hasTiming is timingFlag. messageBytes then includes timingBytes.
+	hasTiming bool
 }
 
 func (p *prefix) encode(encoded []byte) {
-	binary.BigEndian.PutUint16(encoded, uint16(p.kind))
+	kind := uint16(p.kind)
+	if p.hasTiming {
+		kind |= timingFlag
+	}
+	binary.BigEndian.PutUint16(encoded, kind)
 	binary.BigEndian.PutUint16(encoded[2:], uint16(p.method))
 	binary.BigEndian.PutUint32(encoded[4:], uint32(p.messageBytes))
 	binary.BigEndian.PutUint32(encoded[8:], uint32(p.payloadBytes))
@@ -49,8 +55,10 @@ func (p *prefix) encode(encoded []byte) {
 }
 
 func parsePrefix(encoded *[prefixBytes]byte) (prefix, error) {
+	kind := binary.BigEndian.Uint16(encoded[:])
 	p := prefix{
-		kind:         frameKind(binary.BigEndian.Uint16(encoded[:])),
+		kind:         frameKind(kind &^ timingFlag),
+		hasTiming:    (kind & timingFlag) != 0,
 		method:       protocol.Method(binary.BigEndian.Uint16(encoded[2:])),
 		messageBytes: int(binary.BigEndian.Uint32(encoded[4:])),
 		payloadBytes: int(binary.BigEndian.Uint32(encoded[8:])),
@@ -64,9 +72,13 @@ func (p *prefix) validate() error {
 	if p.kind == kindReply {
 		messageLimit = MaxReplyBytes
 	}
+	isAnswer := (p.kind == kindReply) || (p.kind == kindError)
 	switch {
 	case p.kind < kindRequest || p.kind > kindProvisional:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "frame has unknown kind %d", p.kind)
+	case p.hasTiming && (!isAnswer || (p.messageBytes < timingBytes)):
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"frame of kind %d with a message of %d bytes cannot carry timing", p.kind, p.messageBytes)
 	case uint(p.messageBytes) > messageLimit:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 			"frame has a message of %d bytes, the limit is %d", p.messageBytes, messageLimit)
@@ -103,6 +115,10 @@ func (f *frame) encode(p prefix, message Message, payload [][]byte, mustCopy boo
 	if message != nil {
 		p.messageBytes = message.SizeVT()
 	}
+	protobufEnd := prefixBytes + p.messageBytes
+	if p.hasTiming {
+		p.messageBytes += timingBytes
+	}
 	for _, piece := range payload {
 		p.payloadBytes += len(piece)
 	}
@@ -119,8 +135,8 @@ func (f *frame) encode(p prefix, message Message, payload [][]byte, mustCopy boo
 	}
 	f.head = buffer.Get(headBytes)
 	p.encode(f.head.Bytes)
-	if p.messageBytes > 0 {
-		if _, err := message.MarshalToSizedBufferVT(f.head.Bytes[prefixBytes:offset]); err != nil {
+	if protobufEnd > prefixBytes {
+		if _, err := message.MarshalToSizedBufferVT(f.head.Bytes[prefixBytes:protobufEnd]); err != nil {
 			f.release()
 			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "encode %s message: %v", p.method, err)
 		}
@@ -147,6 +163,12 @@ func newControlFrame(kind frameKind, message Message) *frame {
 }
 
 func (f *frame) setCallID(callID uint64) { binary.BigEndian.PutUint64(f.head.Bytes[12:], callID) }
+
+// setTiming completes a frame that was encoded with prefix.hasTiming.
+func (f *frame) setTiming(timing serverTiming) {
+	messageEnd := prefixBytes + binary.BigEndian.Uint32(f.head.Bytes[4:])
+	timing.encode(f.head.Bytes[messageEnd-timingBytes:])
+}
 
 func (f *frame) getFileBytes() int {
 	if f.file == nil {

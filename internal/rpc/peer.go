@@ -115,6 +115,7 @@ func (p *peer) getConnection(slotIndex int) (*clientConnection, error) {
 	}
 	c := newClientConnection(p, slot)
 	slot.Store(c)
+	p.pool.dialCount.Add(1)
 	p.pool.goroutines.Go(c.connect)
 	return c, nil
 }

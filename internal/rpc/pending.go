@@ -4,9 +4,11 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
+	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -23,6 +25,9 @@ type Pending struct {
 	id           uint64
 	// onProvisional may be nil.
 	onProvisional func(message []byte)
+	// startTime is set only with callLog.
+	callLog   *tracing.CallLog
+	startTime time.Time
 
 	// mutex is held while the call ends, so that Cancel waits for a concurrent use of response.
 	mutex   sync.Mutex
@@ -47,7 +52,7 @@ func (p *Pending) abort(cause error) {
 	}
 	c := p.connection
 	c.takeCall(p.id, false)
-	isEnded := p.end(func(mayHaveArrived bool) error {
+	isEnded := p.end(nil, func(mayHaveArrived bool) error {
 		return newTransportError(c.peer.address, p.method, mayHaveArrived, cause)
 	})
 	if isEnded {
@@ -56,21 +61,24 @@ func (p *Pending) abort(cause error) {
 }
 
 // end withdraws the request and records the error that getError returns. It returns false if the call had ended.
-func (p *Pending) end(getError func(mayHaveArrived bool) error) bool {
+// timing is nil unless the server answered.
+func (p *Pending) end(timing *serverTiming, getError func(mayHaveArrived bool) error) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.IsDone() {
 		return false
 	}
 	p.err = getError(p.connection.sender.withdraw(&p.frame))
+	p.logCall(timing)
 	p.isDone.Store(true)
 	return true
 }
 
 // complete ends the call with the server's answer, and takes ownership of payload.
-func (p *Pending) complete(kind frameKind, message []byte, payload *buffer.Buffer) {
-	isEnded := p.end(func(bool) error {
-		if kind == kindError {
+func (p *Pending) complete(answer prefix, message []byte, payload *buffer.Buffer) {
+	message, timing := splitTiming(answer, message)
+	isEnded := p.end(&timing, func(bool) error {
+		if answer.kind == kindError {
 			return decodeError(message)
 		}
 		if p.response != nil {

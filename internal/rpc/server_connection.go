@@ -43,6 +43,8 @@ type serverConnection struct {
 	keyID string
 	// usage is nil until the connection is admitted.
 	usage *keyUsage
+	// acceptsTiming is constant once the first frame is read.
+	acceptsTiming bool
 
 	requestBytes atomic.Int64
 	callCount    atomic.Int64
@@ -124,6 +126,7 @@ func (c *serverConnection) authenticateClient(ctx context.Context, stream io.Rea
 	if err != nil {
 		return nil, err
 	}
+	c.acceptsTiming = hello.AcceptsTiming
 	if hello.CallId != 0 {
 		// A method has 16 bits, as in a frame.
 		c.embeddedCall = &prefix{kind: kindRequest, method: protocol.Method(uint16(hello.Method)), callID: hello.CallId}
@@ -218,9 +221,9 @@ func (c *serverConnection) beginFrame() error {
 func (c *serverConnection) beginRequest(p prefix) {
 	c.keepAliveTime = time.Time{}
 	c.arrival = arrival{isInProgress: true, prefix: p}
-	call := &Call{connection: c, id: p.callID, isOneWay: p.kind == kindOneWay}
+	call := &Call{connection: c, id: p.callID, isOneWay: p.kind == kindOneWay, arrivalTime: time.Now()}
 	if !call.isOneWay {
-		call.deadline = decodeDeadline(p.callID)
+		call.deadline = decodeDeadline(p.callID, call.arrivalTime)
 		call.share = c.updateShare(p.method)
 		c.hasMadeCall.Store(true)
 	}
@@ -324,6 +327,7 @@ func (c *serverConnection) admitRequest(call *Call, p prefix, access Access) err
 		c.uncork()
 		c.sendKeepAlive()
 		time.Sleep(admissionInterval)
+		call.RecordDequeue()
 	}
 	call.budget, call.costBytes = budget, costBytes
 	return nil

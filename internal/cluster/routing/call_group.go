@@ -220,6 +220,7 @@ func (c *groupCall) recordFailure(address string, err error) (isFinal bool) {
 		}
 		return true
 	}
+	c.router.retryCount.Add(1)
 	if c.retryTimes == nil {
 		c.retryTimes = map[string]time.Time{}
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -36,6 +37,9 @@ func (r *Router) CallLookup(
 		request.IsBackground = true
 		return response, r.CallGroup(ctx, shardID, request)
 	}
+	request.CallLog = tracing.NewCallLog(ctx)
+	span := tracing.StartSpan(ctx, "lookup")
+	defer span.EndWait(request.CallLog)
 	isAnswered, err := r.callOnRoute(ctx, cache, request, lookup)
 	if !isAnswered {
 		lookup.LeaderNodeId = 0

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -27,6 +28,8 @@ func newRefreshRound() *refreshRound { return &refreshRound{done: make(chan stru
 // Refresh returns a map that includes every change committed before the call. Concurrent calls share a request.
 // It retries until ctx ends, and then fails with UNAVAILABLE.
 func (r *Router) Refresh(ctx context.Context) (*clustermap.View, error) {
+	span := tracing.StartSpan(ctx, "cluster_map")
+	defer span.EndWait(nil)
 	var lastError error
 	for {
 		err := r.awaitRefresh(ctx, r.urgentRefresh)

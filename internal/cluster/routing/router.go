@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -50,6 +51,9 @@ type Router struct {
 	provisionalBackoff  provisionalBackoff
 	// prefersControlReplicas is set by PreferControlReplicas.
 	prefersControlReplicas atomic.Bool
+	// firstMapCalls holds the requests for the first map, which belong to no operation.
+	firstMapCalls tracing.CallLog
+	retryCount    atomic.Int64
 
 	ctx           context.Context
 	cancel        context.CancelFunc
@@ -101,6 +105,9 @@ func (r *Router) start() {
 // Pool returns the router's connections.
 func (r *Router) Pool() *rpc.Pool { return r.pool }
 
+// GetRetryCount returns the number of tries of CallGroup that failed with a retryable error.
+func (r *Router) GetRetryCount() int64 { return r.retryCount.Load() }
+
 // Close ends the open calls and the background work.
 func (r *Router) Close() {
 	r.cancel()
@@ -118,6 +125,10 @@ func (r *Router) View() *clustermap.View {
 // WaitForView returns the cached map once there is one with at least minEpoch. It fails with UNAUTHENTICATED
 // if the metadata servers refuse this process, and with UNAVAILABLE when ctx ends.
 func (r *Router) WaitForView(ctx context.Context, minEpoch uint64) (*clustermap.View, error) {
+	if r.View() == nil {
+		span := tracing.StartSpan(ctx, "cluster_map")
+		defer span.EndWait(&r.firstMapCalls)
+	}
 	for {
 		if view := r.View(); view != nil && view.Epoch() >= minEpoch {
 			return view, nil

@@ -106,7 +106,10 @@ func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, err
 	defer tries.cancelAll()
 	message := &protocol.WatchMapRequest{KnownEpoch: view.Epoch(), WaitMs: uint32(watchWait.Milliseconds())}
 	request := rpc.Request{Method: protocol.Method_WATCH_MAP, Message: message, IsBackground: true}
-	request.IsEmbeddable = view == nil
+	if view == nil {
+		request.IsEmbeddable = true
+		request.CallLog = &r.firstMapCalls
+	}
 	lastError := errors.New("no metadata server address is configured")
 	var refusals []error
 	for nextIndex, isHedgeDue := 0, false; ; {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
+	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -55,6 +56,8 @@ type batch struct {
 	calls        []*call
 	wake         chan struct{}
 	timer        *time.Timer
+	// callLog is nil unless the operation is traced.
+	callLog *tracing.CallLog
 
 	mutex     sync.Mutex
 	completed []*call
@@ -83,6 +86,7 @@ func (b *batch) start(view *clustermap.View, started *call, request rpc.Request)
 	}
 	started.nodeID = node.Id
 	request.Deadline = b.deadline
+	request.CallLog = b.callLog
 	started.pending = b.pool.Start(node.Address, request, func(payload *buffer.Buffer, err error) { b.complete(started, payload, err) })
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
+	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -95,6 +96,7 @@ func (t *Transfer) newReading(
 	requestBytes := min(r.blockCount*checksum.BlockSize, r.stripe.FragmentSize()-r.firstBlock*checksum.BlockSize)
 	r.isTiered = t.getPickers().primary.IsTiered()
 	r.initialize(r.transfer.router.Pool(), r.selectTracker(), r.required.getCount(), requestBytes)
+	r.callLog = tracing.NewCallLog(ctx)
 	deadline, _ := ctx.Deadline()
 	r.deadline = cmp.Or(deadline, r.startedAt.Add(r.transfer.Timeout))
 	return r
@@ -102,6 +104,8 @@ func (t *Transfer) newReading(
 
 // readBlocks returns a slice indexed by fragment, in which the required elements are set.
 func (r *reading) readBlocks(ctx context.Context) ([]*buffer.Buffer, error) {
+	span := tracing.StartSpan(ctx, "read_fragments")
+	defer span.EndWait(r.callLog)
 	// The requests that StartRequests sent may have been answered long ago, and must not count as stragglers.
 	for _, completed := range r.wait(ctx, 0, 0) {
 		r.recordCall(completed)
@@ -189,6 +193,9 @@ func (r *reading) hedgeStragglers() {
 		}
 		addedCount := max(int(r.stripe.DataFragmentCount)-r.getExpected().getCount(), 0) + 1
 		straggler.isHedged = isUnhealthy || r.isOverdue(straggler) || r.tracker.acquireHedges(addedCount)
+		if straggler.isHedged {
+			r.transfer.hedgeCount.Add(1)
+		}
 		if straggler.isHedged && straggler.cacheNode != nil {
 			r.copyCount = 0
 		}

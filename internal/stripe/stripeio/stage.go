@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -52,7 +53,9 @@ type staging struct {
 func (t *Transfer) Stage(ctx context.Context, attemptID protocol.AttemptID, data []byte) (*protocol.Stripe, error) {
 	settings := t.router.View().Settings()
 	dataCount, parityCount := erasure.ChooseDataFragmentCount(len(data), settings), int(settings.ParityFragmentCount)
+	span := tracing.StartSpan(ctx, "encode")
 	fragments, tables, scratch := encodeStripe(attemptID, data, dataCount, parityCount)
+	span.End()
 	defer scratch.Release()
 
 	s := &staging{transfer: t, fragments: fragments, parityCount: parityCount, missingCount: len(fragments)}
@@ -69,6 +72,9 @@ func (t *Transfer) Stage(ctx context.Context, attemptID protocol.AttemptID, data
 		s.stripe.Checksums[index] = checksum.HashTable(s.getTable(index))
 	}
 	s.initialize(t.router.Pool(), &t.writes, len(fragments), len(fragments[0]))
+	s.callLog = tracing.NewCallLog(ctx)
+	span = tracing.StartSpan(ctx, "write_fragments")
+	defer span.EndWait(s.callLog) // It runs after close, which logs the unanswered calls.
 	defer s.close()
 	if err := s.run(ctx); err != nil {
 		return nil, fmt.Errorf("stage %d+%d fragments: %w", dataCount, parityCount, err)
@@ -271,6 +277,7 @@ func (s *staging) hedgeStragglers() {
 		if err == nil && (isFree || s.tracker.acquireHedges(1)) {
 			straggler.isHedged = true
 			s.hedgeCount++
+			s.transfer.hedgeCount.Add(1)
 			s.startWrite(pickers, straggler.fragmentIndex, diskID)
 		}
 	}

@@ -39,6 +39,7 @@ type Transfer struct {
 	copyCounts     copyCounts
 	reportLimiter  *rate.Limiter
 	preconnectOnce sync.Once
+	hedgeCount     atomic.Int64
 }
 
 // pickers belong to one epoch of the map.
@@ -79,6 +80,9 @@ func (t *Transfer) PreconnectServers() {
 		}
 	})
 }
+
+// GetHedgeCount returns the number of fragment requests that have been hedged.
+func (t *Transfer) GetHedgeCount() int64 { return t.hedgeCount.Load() }
 
 func (t *Transfer) getPickers() *pickers {
 	view, cached := t.router.View(), t.pickers.Load()
