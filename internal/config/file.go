@@ -9,7 +9,6 @@ import (
 	"os"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
 
 	"golang.org/x/text/encoding/unicode"
@@ -56,8 +55,5 @@ func WriteFile(path string, value any) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	if err := renameio.WriteFile(path, text, 0o600, renameio.WithStaticPermissions(0o600)); err != nil {
-		return err
-	}
-	return localfile.SyncParent(path)
+	return localfile.WritePrivateFile(path, text)
 }

@@ -8,9 +8,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 )
@@ -19,8 +16,6 @@ const (
 	readBufferBytes = 80 << 10
 	// portableReadBufferBytes is small because a connection without a file descriptor keeps its buffer while it waits.
 	portableReadBufferBytes = 4 << 10
-	// rawSyscallBytes is the size up to which a non-blocking transfer is too short to tell the scheduler about.
-	rawSyscallBytes = 256 << 10
 	// writeTimeout closes a connection whose peer has stopped reading.
 	writeTimeout = 30 * time.Second
 	// maxStagedBytes stops a TLS peer from requesting key updates without reading the answers.
@@ -50,7 +45,7 @@ type socket struct {
 
 	// Owned by the flushing goroutine.
 	writeCallback func(fd uintptr) bool
-	writeVectors  []syscall.Iovec
+	writeVectors  []writeVector
 	writeCount    int
 	writeErrno    syscall.Errno
 
@@ -64,9 +59,7 @@ func newSocket(conn net.Conn, receiveCount *atomic.Uint64) *socket {
 	s := &socket{Conn: conn, receiveCount: receiveCount}
 	// A wrapper that embeds a TCPConn may rely on seeing every Read and Write, so only the concrete type qualifies.
 	if tcpConn, isTCP := conn.(*net.TCPConn); isTCP {
-		s.rawConn, _ = tcpConn.SyscallConn()
-		avoidSlowStart(s.rawConn)
-		s.readCallback, s.writeCallback = s.readDescriptor, s.writeDescriptor
+		s.useDescriptor(tcpConn)
 	}
 	return s
 }
@@ -135,85 +128,6 @@ func (s *socket) receive(target []byte) (readCount int, err error) {
 func (s *socket) releaseReadBuffer() {
 	s.readBuffer.Release()
 	s.readBuffer, s.unread = nil, nil
-}
-
-func (s *socket) readDescriptor(fd uintptr) bool {
-	target := s.readTarget
-	if target == nil {
-		s.readBuffer = buffer.Get(readBufferBytes)
-		target = s.readBuffer.Bytes
-	}
-	s.readCount, s.readErrno = transfer(syscall.SYS_READ, fd, unsafe.Pointer(&target[0]), len(target), len(target))
-	if s.polledReader != nil {
-		// A short read has exhausted a stream socket: see epoll(7).
-		s.polledReader.isDrained = s.readCount < len(target)
-		return true
-	}
-	if s.readErrno == syscall.EAGAIN {
-		s.releaseReadBuffer()
-		return false
-	}
-	return true
-}
-
-// transfer runs read or writev on a non-blocking descriptor. For short transfers it bypasses the
-// scheduler, which would otherwise wake its monitor thread and hand the processor to another thread.
-func transfer(trap, fd uintptr, elements unsafe.Pointer, elementCount, byteCount int) (int, syscall.Errno) {
-	for {
-		var result uintptr
-		var errno syscall.Errno
-		if byteCount <= rawSyscallBytes {
-			result, _, errno = syscall.RawSyscall(trap, fd, uintptr(elements), uintptr(elementCount))
-		} else {
-			result, _, errno = syscall.Syscall(trap, fd, uintptr(elements), uintptr(elementCount))
-		}
-		if errno == 0 {
-			return int(result), 0
-		}
-		if errno != syscall.EINTR {
-			return 0, errno
-		}
-	}
-}
-
-// addVector appends a non-empty piece to the next writeVectorsNow.
-func (s *socket) addVector(piece []byte) {
-	vector := syscall.Iovec{Base: &piece[0]}
-	vector.SetLen(len(piece))
-	s.writeVectors = append(s.writeVectors, vector)
-}
-
-// writeVectorsNow writes as much of the added pieces as the kernel accepts without blocking, and forgets them.
-func (s *socket) writeVectorsNow() (int, error) {
-	err := s.rawConn.Write(s.writeCallback)
-	clear(s.writeVectors)
-	s.writeVectors = s.writeVectors[:0]
-	switch {
-	case err != nil:
-		return 0, err
-	case s.writeErrno != 0 && s.writeErrno != syscall.EAGAIN:
-		return 0, s.writeErrno
-	}
-	return s.writeCount, nil
-}
-
-func (s *socket) writeDescriptor(fd uintptr) bool {
-	byteCount := 0
-	for _, vector := range s.writeVectors {
-		byteCount += int(vector.Len)
-	}
-	s.writeCount, s.writeErrno = transfer(syscall.SYS_WRITEV, fd, unsafe.Pointer(&s.writeVectors[0]), len(s.writeVectors), byteCount)
-	return true
-}
-
-func (s *socket) waitUntilWritable() error {
-	// A deadline can only fail to be set on a closed connection, which the write reports.
-	_ = s.SetWriteDeadline(time.Now().Add(writeTimeout))
-	defer s.SetWriteDeadline(time.Time{}) //nolint:errcheck // As above.
-	return s.rawConn.Write(func(fd uintptr) bool {
-		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
-		return readyCount > 0 || err != nil
-	})
 }
 
 func (s *socket) writeBlocking(data []byte) error {

@@ -5,5 +5,3 @@ package rpc
 import "syscall"
 
 func disablePacing(string, string, syscall.RawConn) error { return nil }
-
-func avoidSlowStart(syscall.RawConn) {}

@@ -38,7 +38,7 @@ func WriteFile(ctx context.Context, path string, write func(file *os.File, isTem
 		return err
 	}
 	if !descriptorPattern.MatchString(path) {
-		return replaceFile(path, existing, func(file *os.File) error { return write(file, true) })
+		return replaceKeepingRights(path, existing, func(file *os.File) error { return write(file, true) })
 	}
 	file, err := openDescriptor(path)
 	if err != nil {
@@ -47,26 +47,44 @@ func WriteFile(ctx context.Context, path string, write func(file *os.File, isTem
 	return cmp.Or(write(file, false), syncAndClose(file, nil))
 }
 
-// replaceFile writes a temporary sibling of path and renames it. existing is nil if path is absent.
-func replaceFile(path string, existing fs.FileInfo, write func(*os.File) error) error {
+// WritePrivateFile atomically and durably replaces path by a file that only its owner can read.
+// On Windows the file inherits the ACL of its directory instead.
+func WritePrivateFile(path string, content []byte) error {
+	parent, name := splitPath(path)
+	parent, err := filepath.EvalSymlinks(parent)
+	if err != nil {
+		return err
+	}
+	return replaceFile(filepath.Join(parent, name), 0o600, func(file *os.File) error {
+		_, err := file.Write(content)
+		return err
+	})
+}
+
+// replaceKeepingRights is replaceFile with the access rights of existing, which is nil if path is absent.
+func replaceKeepingRights(path string, existing fs.FileInfo, write func(*os.File) error) error {
+	if existing == nil {
+		return replaceFile(path, 0o666, write)
+	}
+	// Whoever opened the file before copyAccessRights could read all that is written later.
+	return replaceFile(path, 0o600, func(file *os.File) error {
+		if err := copyAccessRights(file, path, existing); err != nil {
+			return err
+		}
+		return write(file)
+	})
+}
+
+// replaceFile writes a temporary sibling of path and renames it.
+func replaceFile(path string, mode fs.FileMode, write func(*os.File) error) error {
 	directory := filepath.Dir(path)
 	temporaryPath := filepath.Join(directory, temporaryFilePrefix+rand.Text())
-	mode := fs.FileMode(0o666)
-	if existing != nil {
-		// Whoever opened the file before copyAccessRights could read all that is written later.
-		mode = 0o600
-	}
 	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
 	defer os.Remove(temporaryPath)
 	defer file.Close()
-	if existing != nil {
-		if err := copyAccessRights(file, path, existing); err != nil {
-			return err
-		}
-	}
 	if err := write(file); err != nil {
 		return err
 	}

@@ -1,0 +1,127 @@
+package rpc
+
+import (
+	"errors"
+	"io"
+	"net"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/curlew-genomics/cpstore/internal/base/buffer"
+)
+
+// rawSyscallBytes is the size up to which a non-blocking transfer is too short to tell the scheduler about.
+const rawSyscallBytes = 256 << 10
+
+type writeVector = syscall.Iovec
+
+// useDescriptor makes s read and write the file descriptor of conn directly.
+func (s *socket) useDescriptor(conn *net.TCPConn) {
+	s.rawConn, _ = conn.SyscallConn()
+	avoidSlowStart(s.rawConn)
+	s.readCallback = s.readDescriptor
+	s.writeCallback = s.writeDescriptor
+}
+
+func (s *socket) readDescriptor(fd uintptr) bool {
+	target := s.readTarget
+	if target == nil {
+		s.readBuffer = buffer.Get(readBufferBytes)
+		target = s.readBuffer.Bytes
+	}
+	s.readCount, s.readErrno = transfer(syscall.SYS_READ, fd, unsafe.Pointer(&target[0]), len(target), len(target))
+	if s.polledReader != nil {
+		// A short read has exhausted a stream socket: see epoll(7).
+		s.polledReader.isDrained = s.readCount < len(target)
+		return true
+	}
+	if s.readErrno == syscall.EAGAIN {
+		s.releaseReadBuffer()
+		return false
+	}
+	return true
+}
+
+// transfer runs read or writev on a non-blocking descriptor. For short transfers it bypasses the
+// scheduler, which would otherwise wake its monitor thread and hand the processor to another thread.
+func transfer(trap, fd uintptr, elements unsafe.Pointer, elementCount, byteCount int) (int, syscall.Errno) {
+	for {
+		var result uintptr
+		var errno syscall.Errno
+		if byteCount <= rawSyscallBytes {
+			result, _, errno = syscall.RawSyscall(trap, fd, uintptr(elements), uintptr(elementCount))
+		} else {
+			result, _, errno = syscall.Syscall(trap, fd, uintptr(elements), uintptr(elementCount))
+		}
+		if errno == 0 {
+			return int(result), 0
+		}
+		if errno != syscall.EINTR {
+			return 0, errno
+		}
+	}
+}
+
+// addVector appends a non-empty piece to the next writeVectorsNow.
+func (s *socket) addVector(piece []byte) {
+	vector := syscall.Iovec{Base: &piece[0]}
+	vector.SetLen(len(piece))
+	s.writeVectors = append(s.writeVectors, vector)
+}
+
+// writeVectorsNow writes as much of the added pieces as the kernel accepts without blocking, and forgets them.
+func (s *socket) writeVectorsNow() (int, error) {
+	err := s.rawConn.Write(s.writeCallback)
+	clear(s.writeVectors)
+	s.writeVectors = s.writeVectors[:0]
+	switch {
+	case err != nil:
+		return 0, err
+	case s.writeErrno != 0 && s.writeErrno != syscall.EAGAIN:
+		return 0, s.writeErrno
+	}
+	return s.writeCount, nil
+}
+
+func (s *socket) writeDescriptor(fd uintptr) bool {
+	byteCount := 0
+	for _, vector := range s.writeVectors {
+		byteCount += int(vector.Len)
+	}
+	s.writeCount, s.writeErrno = transfer(syscall.SYS_WRITEV, fd, unsafe.Pointer(&s.writeVectors[0]), len(s.writeVectors), byteCount)
+	return true
+}
+
+func (s *socket) waitUntilWritable() error {
+	// A deadline can only fail to be set on a closed connection, which the write reports.
+	_ = s.SetWriteDeadline(time.Now().Add(writeTimeout))
+	defer s.SetWriteDeadline(time.Time{}) //nolint:errcheck // As above.
+	return s.rawConn.Write(func(fd uintptr) bool {
+		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
+		return readyCount > 0 || err != nil
+	})
+}
+
+// sendFileNow sends as much of payload as the kernel accepts without blocking, and advances it.
+func (s *socket) sendFileNow(payload *FileRange) (err error) {
+	writeErr := s.rawConn.Write(func(fd uintptr) bool {
+		var count int
+		count, err = unix.Sendfile(int(fd), payload.Descriptor, &payload.Offset, int(payload.Length))
+		switch {
+		case errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR):
+			err = nil
+		case err == nil && count == 0:
+			err = io.ErrUnexpectedEOF
+		case err == nil:
+			payload.Length -= int64(count)
+		}
+		return true
+	})
+	if writeErr != nil {
+		return writeErr
+	}
+	return err
+}

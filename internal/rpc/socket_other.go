@@ -1,0 +1,18 @@
+//go:build !linux
+
+package rpc
+
+import (
+	"errors"
+	"net"
+)
+
+type writeVector struct{}
+
+// useDescriptor leaves rawConn nil, so s uses only the net.Conn, and the other methods of this file are not called.
+func (*socket) useDescriptor(*net.TCPConn) {}
+
+func (*socket) addVector([]byte)              {}
+func (*socket) writeVectorsNow() (int, error) { return 0, errors.ErrUnsupported }
+func (*socket) waitUntilWritable() error      { return errors.ErrUnsupported }
+func (*socket) sendFileNow(*FileRange) error  { return errors.ErrUnsupported }
