@@ -30,14 +30,14 @@ const (
 // openBucket has the first generator create the bucket, and the others wait for it.
 func (g *generator) openBucket() error {
 	if g.GeneratorIndex == 0 {
-		if err := g.stores[0].createBucket(g.ctx); err != nil {
+		if err := g.control.createBucket(g.ctx); err != nil {
 			return err
 		}
 	}
 	ctx, cancel := context.WithTimeout(g.ctx, coordinationTimeout)
 	defer cancel()
 	for {
-		_, err := g.stores[0].list(ctx, messagePrefix, "")
+		_, err := g.control.list(ctx, messagePrefix, "")
 		if !errors.Is(err, client.ErrBucketNotFound) && !errors.Is(err, client.ErrNotFound) {
 			return err
 		}
@@ -97,14 +97,14 @@ func exchange[Message any](g *generator, messages []Message, readSlot int) ([]Me
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(exchangeConcurrency)
 	for slot, message := range messages {
-		group.Go(func() error { return sendMessage(ctx, g.stores[0], getKey(g.GeneratorIndex, slot), message) })
+		group.Go(func() error { return sendMessage(ctx, g.control, getKey(g.GeneratorIndex, slot), message) })
 	}
 	var received []Message
 	if readSlot != noSlot {
 		received = make([]Message, g.GeneratorCount)
 	}
 	for sender := range received {
-		group.Go(func() error { return receiveMessage(ctx, g.stores[0], getKey(sender, readSlot), &received[sender]) })
+		group.Go(func() error { return receiveMessage(ctx, g.control, getKey(sender, readSlot), &received[sender]) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, fmt.Errorf("exchange %d among the generators: %w", g.roundCount, err)
@@ -137,24 +137,24 @@ func receiveMessage(ctx context.Context, source store, key string, message any) 
 func (g *generator) deleteObjects() error {
 	getDoneKey := func(index int) string { return fmt.Sprintf("%sdone/%d", messagePrefix, index) }
 	if g.GeneratorIndex > 0 {
-		return sendMessage(g.ctx, g.stores[0], getDoneKey(g.GeneratorIndex), true)
+		return sendMessage(g.ctx, g.control, getDoneKey(g.GeneratorIndex), true)
 	}
 	ctx, cancel := context.WithTimeout(g.ctx, coordinationTimeout)
 	defer cancel()
 	for index := 1; index < g.GeneratorCount; index++ {
-		if err := g.stores[0].wait(ctx, getDoneKey(index)); err != nil {
+		if err := g.control.wait(ctx, getDoneKey(index)); err != nil {
 			return err
 		}
 	}
 	for startAfter := ""; ; {
-		keys, err := g.stores[0].list(ctx, "", startAfter)
+		keys, err := g.control.list(ctx, "", startAfter)
 		if err != nil {
 			return err
 		}
 		if len(keys) == 0 {
-			return g.stores[0].deleteBucket(ctx)
+			return g.control.deleteBucket(ctx)
 		}
-		if err := g.forEach(len(keys), setupConcurrency, func(_ *worker, index int) error { return g.stores[0].remove(ctx, keys[index]) }); err != nil {
+		if err := g.forEach(len(keys), setupConcurrency, func(_ *worker, index int) error { return g.control.remove(ctx, keys[index]) }); err != nil {
 			return err
 		}
 		startAfter = keys[len(keys)-1]

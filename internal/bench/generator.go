@@ -4,16 +4,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 )
 
 // generator is one process's part of a run.
 type generator struct {
 	Options
-	ctx    context.Context
-	stores []store
+	ctx context.Context
+	// control has the configured credentials. It manages the bucket and carries the generators' messages.
+	control store
+	// stores holds the clients of the workload, and cumulativeWeights their shares of its operations.
+	stores                   []store
+	cumulativeWeights        []float64
+	pollerStores, bulkStores []store
+	// accessKeys has an element for each client, which is the zero value without HasKeyPerClient.
+	accessKeys []admin.Key
 	// origin anchors the monotonic clock to the wall clock.
 	origin     time.Time
 	roundCount int
@@ -36,22 +44,19 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, err
 	}
 	g := newGenerator(ctx, options)
-	defer func() {
-		for _, opened := range g.stores {
-			opened.close()
-		}
-	}()
-	for clientIndex := range g.CountOwnClients() {
-		opened, err := g.newStore(clientIndex)
-		if err != nil {
-			return nil, err
-		}
-		g.stores = append(g.stores, opened)
+	var err error
+	g.control, err = g.newStore(0)
+	if err != nil {
+		return nil, err
 	}
+	defer g.control.close()
 	if err := g.openBucket(); err != nil {
 		return nil, fmt.Errorf("create bucket %s: %w", g.Bucket, err)
 	}
-	var err error
+	defer g.closeClients()
+	if err := g.openClients(); err != nil {
+		return nil, err
+	}
 	g.reclamationDelay, err = g.queryReclamationDelay()
 	if err != nil {
 		return nil, err
@@ -90,8 +95,6 @@ func (g *generator) announcePhase(name string) {
 
 // getTime returns Unix nanoseconds that never step.
 func (g *generator) getTime() int64 { return g.origin.UnixNano() + int64(time.Since(g.origin)) }
-
-func (g *generator) pickStore() store { return g.stores[rand.IntN(len(g.stores))] }
 
 // checkHistory sends the zones of each key to one generator, which checks them.
 func (g *generator) checkHistory() error {

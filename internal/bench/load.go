@@ -68,7 +68,9 @@ func (g *generator) runPhase(start int64, warmup, duration time.Duration, run op
 	getStartUsage := sync.OnceValue(readCPUUsage)
 	timer := time.AfterFunc(time.Duration(measured.Start-g.getTime()), func() { getStartUsage() })
 	defer timer.Stop()
+	background := g.startBackgroundLoad()
 	closeWindow := func() {
+		background.cancel()
 		startUsage := getStartUsage()
 		measured.CPU = readCPUUsage().subtract(startUsage)
 		measured.End = max(g.getTime(), measured.Start)
@@ -86,6 +88,11 @@ func (g *generator) runPhase(start int64, warmup, duration time.Duration, run op
 		closeWindow()
 	}
 	measured.allocateIntervals()
+	background.group.Wait()
+	for _, recorded := range background.workers {
+		measured.addSamples(recorded.samples)
+		recorded.samples = nil
+	}
 	for _, recorded := range workers {
 		operationCount := measured.addSamples(recorded.samples)
 		recorded.samples = nil
@@ -116,7 +123,7 @@ func (g *generator) runClosedLoop(end int64, run operation) []*worker {
 	for index := range workers {
 		current := g.newWorker()
 		workers[index] = current
-		if (len(g.stores) > 0) && (len(g.stores) <= len(workers)) {
+		if (len(g.stores) > 0) && (len(g.stores) <= len(workers)) && (g.ClientSkew == 0) {
 			current.ownStore = g.stores[index%len(g.stores)]
 		}
 		group.Go(func() {

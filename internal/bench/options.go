@@ -8,7 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/url"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -35,8 +35,16 @@ type Options struct {
 	Concurrency int
 	// ClientCount is the number of clients, each with its own connections.
 	ClientCount int
-	KeyCount    int
-	Size        config.ByteCount
+	// HasKeyPerClient creates an access key for each client, poller and bulk job. Config must be an administrator's.
+	HasKeyPerClient bool
+	// ClientSkew gives the client of rank r in a generator a share of the operations proportional to 1/r^ClientSkew.
+	ClientSkew float64
+	// PollerCount and BulkJobCount add clients beside the workload. A bulk job transfers objects of BulkSize.
+	PollerCount, BulkJobCount int
+	BulkSize                  config.ByteCount
+
+	KeyCount int
+	Size     config.ByteCount
 	// Mix weighs the operations of peak and mixed-size.
 	Mix map[string]int
 	// LateCommitDelays makes 0.1% of peak's puts wait about one of these delays before they commit.
@@ -55,7 +63,7 @@ type Options struct {
 	// ClockUncertainty bounds the error of each generator's wall clock.
 	ClockUncertainty time.Duration
 
-	// Config reaches the cluster natively. With S3 endpoints, only its CA is used.
+	// Config reaches the cluster natively. With S3 endpoints, it only supplies the CA and creates access keys.
 	Config client.Config
 	S3     S3Options
 	// OnPhase, if set, is told when a phase begins.
@@ -129,6 +137,14 @@ func (o *Options) Complete() error {
 		return fmt.Errorf("concurrency (%d) and clients (%d) must be between the number of generators (%d) and %d", o.Concurrency, o.ClientCount, o.GeneratorCount, maxConcurrency)
 	case o.Size < payload.HeaderSize || o.StreamSize != 0 && o.StreamSize < payload.HeaderSize || max(o.Size, o.StreamSize) > client.MaxObjectBytes:
 		return fmt.Errorf("size and stream-size must be between %d and %d bytes", payload.HeaderSize, int64(client.MaxObjectBytes))
+	case math.IsNaN(o.ClientSkew) || (o.ClientSkew < 0):
+		return fmt.Errorf("client-skew is %g, expected at least 0", o.ClientSkew)
+	case (min(o.PollerCount, o.BulkJobCount) < 0) || (max(o.PollerCount, o.BulkJobCount) > maxConcurrency):
+		return fmt.Errorf("pollers is %d and bulk-jobs %d, expected 0 to %d",
+			o.PollerCount, o.BulkJobCount, maxConcurrency)
+	case (o.BulkSize < payload.HeaderSize) || (o.BulkSize > client.MaxObjectBytes):
+		return fmt.Errorf("bulk-size is %d, expected %d to %d bytes",
+			o.BulkSize, payload.HeaderSize, int64(client.MaxObjectBytes))
 	case o.GeneratorCount > 1 && o.Bucket == "":
 		return errors.New("several generators need a common --bucket")
 	case len(o.LateCommitDelays) > 0 && len(o.S3.Endpoints) > 0:
@@ -144,6 +160,7 @@ func (o *Options) applyDefaults(selected workload) {
 	o.GeneratorCount = cmp.Or(o.GeneratorCount, 1)
 	o.KeyCount = cmp.Or(o.KeyCount, selected.keyCount)
 	o.Size = cmp.Or(o.Size, selected.size)
+	o.BulkSize = cmp.Or(o.BulkSize, defaultBulkBytes)
 	if o.isOpenLoop() && (o.Workload != "publish") {
 		selected.concurrency = o.computeOpenLoopConcurrency()
 	}
@@ -190,29 +207,4 @@ func (o *Options) CountOwnClients() int { return o.getShare(o.ClientCount) }
 // getShare returns this generator's part of a total.
 func (o *Options) getShare(total int) int {
 	return (total + o.GeneratorCount - 1 - o.GeneratorIndex) / o.GeneratorCount
-}
-
-// newStore returns a client with connections of its own. Like an SDK, an S3 client has one endpoint.
-func (o *Options) newStore(clientIndex int) (store, error) {
-	if len(o.S3.Endpoints) == 0 {
-		native, err := client.New(o.Config)
-		return nativeStore{client: native, bucket: o.Bucket}, err
-	}
-	tlsConfig, err := config.Client(o.Config).NewTLSConfig()
-	if err != nil {
-		return nil, err
-	}
-	defaultScheme := "http://"
-	if tlsConfig != nil {
-		defaultScheme, tlsConfig.ServerName = "https://", ""
-	}
-	text := o.S3.Endpoints[(clientIndex*o.GeneratorCount+o.GeneratorIndex)%len(o.S3.Endpoints)]
-	if !strings.Contains(text, "://") {
-		text = defaultScheme + text
-	}
-	endpoint, err := url.Parse(text)
-	if err != nil {
-		return nil, fmt.Errorf("s3-endpoints: %w", err)
-	}
-	return newS3Store(o.S3, endpoint, tlsConfig, o.Bucket), nil
 }

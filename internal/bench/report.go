@@ -24,6 +24,9 @@ const (
 	kindLostPut
 	kindRacerGet
 	kindWake
+	kindPoll
+	kindBulkPut
+	kindBulkGet
 	// kindSend is the generator's own delay in an open loop, from the intended to the actual start.
 	kindSend
 	kindRefused
@@ -33,7 +36,8 @@ const (
 
 var kindNames = [kindCount]string{
 	"put", "get", "large_put", "large_get", "stat", "list", "delete",
-	"cleanup_delete", "abandoned_put", "lost_put", "racer_get", "wake", "send", "refused", "failed",
+	"cleanup_delete", "abandoned_put", "lost_put", "racer_get", "wake", "poll", "bulk_put", "bulk_get",
+	"send", "refused", "failed",
 }
 
 func (k operationKind) isCounted() bool { return k < kindCleanupDelete }

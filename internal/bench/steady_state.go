@@ -3,11 +3,8 @@ package bench
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"slices"
 	"time"
-
-	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
 const (
@@ -26,7 +23,7 @@ func (g *generator) queryReclamationDelay() (time.Duration, error) {
 	if len(g.S3.Endpoints) > 0 {
 		return s3ReclamationDelay, nil
 	}
-	router, err := config.Client(g.Config).NewRouter(slog.New(slog.DiscardHandler))
+	router, err := g.newRouter()
 	if err != nil {
 		return 0, err
 	}

@@ -60,6 +60,13 @@ func (b *benchCommand) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&options.Concurrency, "concurrency", 0, "operations in flight (default: by workload)")
 	flags.IntVar(&options.ClientCount, "clients", 0,
 		"clients with connections of their own (default: 256, for contention 500; at most the concurrency)")
+	flags.BoolVar(&options.HasKeyPerClient, "key-per-client", false,
+		"create an access key for each client, poller and bulk job, and revoke it afterwards")
+	flags.Float64Var(&options.ClientSkew, "client-skew", 0,
+		"Zipf exponent of the clients' rates within each generator, such as 1 (default: equal rates)")
+	flags.IntVar(&options.PollerCount, "pollers", 0, "further clients that each poll for a manifest once a second")
+	flags.IntVar(&options.BulkJobCount, "bulk-jobs", 0, "further clients that each keep 8 large transfers in flight")
+	flags.Var(&options.BulkSize, "bulk-size", "object size of the bulk jobs (default 8MiB)")
 	flags.IntVar(&options.KeyCount, "keys", 0, "number of keys; for publish, files per run (default: by workload)")
 	flags.Var(&options.Size, "size", "object size (default: by workload)")
 	flags.StringToIntVar(&options.Mix, "mix", nil, "peak, mixed-size: weights of put, create (a put of a new key), "+
@@ -124,7 +131,8 @@ func (b *benchCommand) run(ctx context.Context) error {
 }
 
 func (b *benchCommand) loadCredentials(options *bench.Options) (err error) {
-	if _, pathErr := b.getConfigPath(); pathErr == nil || len(options.S3.Endpoints) == 0 {
+	_, pathErr := b.getConfigPath()
+	if (pathErr == nil) || (len(options.S3.Endpoints) == 0) || options.HasKeyPerClient {
 		options.Config, err = b.loadClientConfig()
 		options.S3.AccessKey, options.S3.SecretKey = options.Config.AccessKey, options.Config.SecretKey
 		return err
