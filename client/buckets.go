@@ -24,7 +24,7 @@ type BucketInfo struct {
 
 // BucketOptions are fixed when a bucket is created.
 type BucketOptions struct {
-	// IsWriteOnce makes every put to a key that has ever existed fail with ErrPreconditionFailed.
+	// IsWriteOnce makes a put fail with ErrPreconditionFailed if its key has ever held other bytes.
 	IsWriteOnce bool
 }
 

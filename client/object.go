@@ -58,6 +58,9 @@ type PartInfo struct {
 	ETag           string
 	SystemMetadata map[string]string
 	ModifiedAt     time.Time
+	// CRC64 is the part's CRC-64/NVME, or 0 if it is unknown. CompleteUpload combines
+	// those of all parts, so that the same bytes are recognized in parts of any size.
+	CRC64 uint64
 }
 
 func newObjectInfo(bucket, key string, object *protocol.Object) (ObjectInfo, error) {
@@ -85,6 +88,7 @@ func newPartInfos(parts []*protocol.Part) ([]PartInfo, error) {
 	var infos []PartInfo
 	for _, part := range parts {
 		info := PartInfo{Number: int(part.Number), Size: int64(part.Size), ETag: part.Etag, ModifiedAt: convertTime(part.ModifiedUnixMs)}
+		info.CRC64 = part.Crc64
 		copy(info.ID[:], part.PartId)
 		copy(info.Checksum[:], part.Checksum)
 		var err error

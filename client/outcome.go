@@ -89,6 +89,8 @@ func (c *Client) proposeWrite(ctx context.Context, operation string, t target, w
 		err = ErrWriteAborted
 	case outcome.Kind != OutcomePreconditionFailed:
 		err = fmt.Errorf("%w: the shard reported the outcome %s", ErrOutcomeUnknown, outcome.Kind)
+	case result.Outcome.ViolatesImmutability:
+		err = c.newImmutableError(t)
 	case outcome.PreviousVersion == 0:
 		err = fmt.Errorf("%w: the key is absent", ErrPreconditionFailed)
 	default:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
 )
 
 const (
@@ -36,6 +37,13 @@ type partPipeline struct {
 	// durations receives one value from each stripe in flight when it ends. Its capacity bounds depth.
 	durations            chan time.Duration
 	inFlightCount, depth int
+	// stripeCRCs is in order of offset. Each stripe's goroutine sets the value of its element.
+	stripeCRCs []*stripeCRC
+}
+
+type stripeCRC struct {
+	size  int64
+	value uint64
 }
 
 func (c *Client) newPartPipeline(t target, uploadID []byte, source *sourceReader, progress func(int64)) *partPipeline {
@@ -73,8 +81,11 @@ func (p *partPipeline) run(parent context.Context, firstStripe stripeData) (*pro
 		<-p.durations
 	}
 	stopRenewals()
-	checksum := hasher.Sum128().Bytes()
-	part := &protocol.Part{PartId: p.partID, Size: uint64(p.source.offset), Checksum: checksum[:]}
+	sum := hasher.Sum128().Bytes()
+	part := &protocol.Part{PartId: p.partID, Size: uint64(p.source.offset), Checksum: sum[:]}
+	for _, crc := range p.stripeCRCs {
+		part.Crc64 = checksum.CombineCRC64(part.Crc64, crc.value, crc.size)
+	}
 	err := group.Wait()
 	return part, convertWriteError(err, writeState{ownsPart: true})
 }
@@ -100,7 +111,10 @@ func (p *partPipeline) allocateStripe() stripeData {
 
 func (p *partPipeline) startStripe(ctx context.Context, group *errgroup.Group, data stripeData) {
 	p.inFlightCount++
+	crc := &stripeCRC{size: int64(len(data.Bytes))}
+	p.stripeCRCs = append(p.stripeCRCs, crc)
 	group.Go(func() error {
+		crc.value = checksum.ComputeCRC64(data.Bytes)
 		startedAt := time.Now()
 		err := p.attachStripe(ctx, data)
 		p.source.releaseStripe(data)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
 )
 
 // PutOptions are the options of Put, PutFile, PutCommand and Stage.
@@ -105,6 +106,7 @@ type StagedObject struct {
 	write    *protocol.Write
 	size     int64
 	checksum Checksum
+	crc64    uint64
 	// mayProbe is set if the commit follows at once, so that its condition may be evaluated early.
 	mayProbe bool
 
@@ -188,6 +190,7 @@ func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, sour
 	}
 	defer reader.releaseStripe(data)
 	s.size, s.checksum = int64(len(data.Bytes)), xxh3.Hash128(data.Bytes).Bytes()
+	s.crc64 = checksum.ComputeCRC64(data.Bytes)
 	if len(data.Bytes) <= int(reader.settings.InlineLimitBytes) {
 		s.inlineData = append(s.inlineData, data.Bytes...)
 	} else if err := s.probeCondition(ctx); err != nil {
@@ -221,6 +224,7 @@ func (s *StagedObject) stageUpload(ctx context.Context, reader *sourceReader, fi
 	}
 	s.part.Number = 1
 	s.size, s.checksum = int64(s.part.Size), Checksum(s.part.Checksum)
+	s.crc64 = s.part.Crc64
 	return s.client.finishPart(ctx, s.target, s.uploadID, s.part, ErrUnavailable)
 }
 
@@ -287,6 +291,7 @@ func (s *StagedObject) buildObject(options CommitOptions) (*protocol.Object, err
 		maps.Copy(systemMetadata, options.SystemMetadata)
 	}
 	object := &protocol.Object{Size: uint64(s.size), Checksum: s.checksum[:], Etag: cmp.Or(options.ETag, s.options.ETag)}
+	object.Crc64 = s.crc64
 	object.IsImmutable = s.options.IsImmutable
 	var err error
 	object.Attributes, object.Tags, err = encodeMetadata(s.options.UserMetadata, systemMetadata, s.options.Tags)

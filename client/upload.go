@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
 )
 
 // UploadOptions are the options of CreateUpload.
@@ -158,6 +159,8 @@ type CompleteOptions struct {
 	Identity
 	Condition
 	ETag string
+	// IsImmutable is as in PutOptions.
+	IsImmutable bool
 	// Receipt is as in CommitOptions.
 	Receipt string
 	// These replace those of CreateUpload. If both metadata maps, or Tags, are empty, the
@@ -179,8 +182,10 @@ func (c *Client) CompleteUpload(ctx context.Context, bucket, key, uploadID strin
 		if len(parts) == 0 || len(parts) > MaxPartCount {
 			return fmt.Errorf("%w: the list has %d parts, expected 1 to %d", ErrInvalidPart, len(parts), MaxPartCount)
 		}
-		checksum := combineChecksums(parts)
-		object := &protocol.Object{Checksum: checksum[:], Etag: options.ETag, PartCount: uint32(len(parts))}
+		sum := combineChecksums(parts)
+		object := &protocol.Object{Checksum: sum[:], Etag: options.ETag, PartCount: uint32(len(parts))}
+		object.Crc64 = combineCRCs(parts)
+		object.IsImmutable = options.IsImmutable
 		if object.Attributes, object.Tags, err = encodeMetadata(options.UserMetadata, options.SystemMetadata, options.Tags); err != nil {
 			return err
 		}
@@ -203,6 +208,17 @@ func combineChecksums(parts []PartInfo) Checksum {
 		concatenated = append(concatenated, part.Checksum[:]...)
 	}
 	return xxh3.Hash128(concatenated).Bytes()
+}
+
+// combineCRCs returns the CRC of the concatenated parts, or 0 if that of a part is unknown.
+func combineCRCs(parts []PartInfo) (crc uint64) {
+	for _, part := range parts {
+		if (part.CRC64 == 0) && (part.Size > 0) {
+			return 0
+		}
+		crc = checksum.CombineCRC64(crc, part.CRC64, part.Size)
+	}
+	return crc
 }
 
 // AbortUpload discards an upload and its parts.

@@ -265,7 +265,7 @@ func TestWriteOnceBucketNeverHoldsSecondContent(t *testing.T) {
 		f.put("/once/key", []byte("first"), invocationHeader)
 		f.put("/once/key", []byte("first"), invocationHeader)
 		requireRefusals()
-		f.send("PUT /once/key", nil, "X-Amz-Copy-Source: once/key", "X-Amz-Metadata-Directive: REPLACE").requireError(http.StatusPreconditionFailed, "PreconditionFailed")
+		f.send("PUT /once/key", nil, "X-Amz-Copy-Source: once/key", "X-Amz-Metadata-Directive: REPLACE").requireOK()
 		f.send("PUT /once/key", second, "If-Match: *").requireError(http.StatusPreconditionFailed, "PreconditionFailed")
 		_, err := f.store.Put(f.Context(), "once", "key", bytes.NewReader(second), client.PutOptions{})
 		require.ErrorIs(f, err, client.ErrPreconditionFailed)

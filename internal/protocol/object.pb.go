@@ -244,10 +244,10 @@ type Object struct {
 	WriteId   []byte `protobuf:"bytes,9,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// From Revision2, only the same bytes may replace this version, and their version inherits the flag.
 	IsImmutable bool `protobuf:"varint,10,opt,name=is_immutable,json=isImmutable,proto3" json:"is_immutable,omitempty"`
-	// With part_count > 0: XXH3-128 of the content, or empty if it is unknown.
-	ContentChecksum []byte `protobuf:"bytes,11,opt,name=content_checksum,json=contentChecksum,proto3" json:"content_checksum,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// CRC-64/NVME of the content, whatever its parts. 0 if a client of v0.2.0 or earlier wrote any of it.
+	Crc64         uint64 `protobuf:"fixed64,11,opt,name=crc64,proto3" json:"crc64,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -350,11 +350,11 @@ func (x *Object) GetIsImmutable() bool {
 	return false
 }
 
-func (x *Object) GetContentChecksum() []byte {
+func (x *Object) GetCrc64() uint64 {
 	if x != nil {
-		return x.ContentChecksum
+		return x.Crc64
 	}
-	return nil
+	return 0
 }
 
 type Attributes struct {
@@ -596,9 +596,11 @@ type Outcome struct {
 	PreviousVersion uint64 `protobuf:"varint,3,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"`
 	ModifiedUnixMs  int64  `protobuf:"varint,4,opt,name=modified_unix_ms,json=modifiedUnixMs,proto3" json:"modified_unix_ms,omitempty"`
 	// Commit.receipt of the entry that decided the write.
-	Receipt       []byte `protobuf:"bytes,5,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Receipt []byte `protobuf:"bytes,5,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// The write's own condition held, but the key's content is immutable and differs.
+	ViolatesImmutability bool `protobuf:"varint,6,opt,name=violates_immutability,json=violatesImmutability,proto3" json:"violates_immutability,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -666,6 +668,13 @@ func (x *Outcome) GetReceipt() []byte {
 	return nil
 }
 
+func (x *Outcome) GetViolatesImmutability() bool {
+	if x != nil {
+		return x.ViolatesImmutability
+	}
+	return false
+}
+
 // Part is one finished part of an upload.
 type Part struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -679,8 +688,10 @@ type Part struct {
 	// An encoded Attributes message.
 	Attributes     []byte `protobuf:"bytes,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	ModifiedUnixMs int64  `protobuf:"varint,7,opt,name=modified_unix_ms,json=modifiedUnixMs,proto3" json:"modified_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in Object.
+	Crc64         uint64 `protobuf:"fixed64,8,opt,name=crc64,proto3" json:"crc64,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
@@ -758,6 +769,13 @@ func (x *Part) GetAttributes() []byte {
 func (x *Part) GetModifiedUnixMs() int64 {
 	if x != nil {
 		return x.ModifiedUnixMs
+	}
+	return 0
+}
+
+func (x *Part) GetCrc64() uint64 {
+	if x != nil {
+		return x.Crc64
 	}
 	return 0
 }
@@ -866,7 +884,7 @@ const file_object_proto_rawDesc = "" +
 	"\vReplacement\x12%\n" +
 	"\x0efragment_index\x18\x01 \x01(\rR\rfragmentIndex\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xcc\x02\n" +
+	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xb7\x02\n" +
 	"\x06Object\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -881,8 +899,8 @@ const file_object_proto_rawDesc = "" +
 	"part_count\x18\b \x01(\rR\tpartCount\x12\x19\n" +
 	"\bwrite_id\x18\t \x01(\fR\awriteId\x12!\n" +
 	"\fis_immutable\x18\n" +
-	" \x01(\bR\visImmutable\x12)\n" +
-	"\x10content_checksum\x18\v \x01(\fR\x0fcontentChecksum\"\xae\x02\n" +
+	" \x01(\bR\visImmutable\x12\x14\n" +
+	"\x05crc64\x18\v \x01(\x06R\x05crc64\"\xae\x02\n" +
 	"\n" +
 	"Attributes\x12J\n" +
 	"\ruser_metadata\x18\x01 \x03(\v2%.cpstore.Attributes.UserMetadataEntryR\fuserMetadata\x12P\n" +
@@ -907,13 +925,14 @@ const file_object_proto_rawDesc = "" +
 	"\vif_not_etag\x18\x05 \x01(\tR\tifNotEtag\"=\n" +
 	"\x05Write\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
-	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\xbc\x01\n" +
+	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\xf1\x01\n" +
 	"\aOutcome\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.cpstore.OutcomeKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12)\n" +
 	"\x10previous_version\x18\x03 \x01(\x04R\x0fpreviousVersion\x12(\n" +
 	"\x10modified_unix_ms\x18\x04 \x01(\x03R\x0emodifiedUnixMs\x12\x18\n" +
-	"\areceipt\x18\x05 \x01(\fR\areceipt\"\xc5\x01\n" +
+	"\areceipt\x18\x05 \x01(\fR\areceipt\x123\n" +
+	"\x15violates_immutability\x18\x06 \x01(\bR\x14violatesImmutability\"\xdb\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x17\n" +
 	"\apart_id\x18\x02 \x01(\fR\x06partId\x12\x12\n" +
@@ -923,7 +942,8 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x06 \x01(\fR\n" +
 	"attributes\x12(\n" +
-	"\x10modified_unix_ms\x18\a \x01(\x03R\x0emodifiedUnixMs\"\xb6\x01\n" +
+	"\x10modified_unix_ms\x18\a \x01(\x03R\x0emodifiedUnixMs\x12\x14\n" +
+	"\x05crc64\x18\b \x01(\x06R\x05crc64\"\xb6\x01\n" +
 	"\x06Upload\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tupload_id\x18\x02 \x01(\fR\buploadId\x12!\n" +

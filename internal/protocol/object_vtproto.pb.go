@@ -94,6 +94,7 @@ func (m *Object) CloneVT() *Object {
 	r.Etag = m.Etag
 	r.PartCount = m.PartCount
 	r.IsImmutable = m.IsImmutable
+	r.Crc64 = m.Crc64
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -113,11 +114,6 @@ func (m *Object) CloneVT() *Object {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.WriteId = tmpBytes
-	}
-	if rhs := m.ContentChecksum; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.ContentChecksum = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -235,6 +231,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.Version = m.Version
 	r.PreviousVersion = m.PreviousVersion
 	r.ModifiedUnixMs = m.ModifiedUnixMs
+	r.ViolatesImmutability = m.ViolatesImmutability
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -260,6 +257,7 @@ func (m *Part) CloneVT() *Part {
 	r.Size = m.Size
 	r.Etag = m.Etag
 	r.ModifiedUnixMs = m.ModifiedUnixMs
+	r.Crc64 = m.Crc64
 	if rhs := m.PartId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -441,7 +439,7 @@ func (this *Object) EqualVT(that *Object) bool {
 	if this.IsImmutable != that.IsImmutable {
 		return false
 	}
-	if string(this.ContentChecksum) != string(that.ContentChecksum) {
+	if this.Crc64 != that.Crc64 {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -596,6 +594,9 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 	if string(this.Receipt) != string(that.Receipt) {
 		return false
 	}
+	if this.ViolatesImmutability != that.ViolatesImmutability {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -631,6 +632,9 @@ func (this *Part) EqualVT(that *Part) bool {
 		return false
 	}
 	if this.ModifiedUnixMs != that.ModifiedUnixMs {
+		return false
+	}
+	if this.Crc64 != that.Crc64 {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -848,12 +852,11 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ContentChecksum) > 0 {
-		i -= len(m.ContentChecksum)
-		copy(dAtA[i:], m.ContentChecksum)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ContentChecksum)))
+	if m.Crc64 != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Crc64))
 		i--
-		dAtA[i] = 0x5a
+		dAtA[i] = 0x59
 	}
 	if m.IsImmutable {
 		i--
@@ -1193,6 +1196,16 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ViolatesImmutability {
+		i--
+		if m.ViolatesImmutability {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Receipt) > 0 {
 		i -= len(m.Receipt)
 		copy(dAtA[i:], m.Receipt)
@@ -1252,6 +1265,12 @@ func (m *Part) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Crc64 != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Crc64))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.ModifiedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedUnixMs))
@@ -1472,9 +1491,8 @@ func (m *Object) SizeVT() (n int) {
 	if m.IsImmutable {
 		n += 2
 	}
-	l = len(m.ContentChecksum)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.Crc64 != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1590,6 +1608,9 @@ func (m *Outcome) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ViolatesImmutability {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1624,6 +1645,9 @@ func (m *Part) SizeVT() (n int) {
 	}
 	if m.ModifiedUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ModifiedUnixMs))
+	}
+	if m.Crc64 != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2363,39 +2387,15 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IsImmutable = bool(v != 0)
 		case 11:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ContentChecksum", wireType)
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crc64", wireType)
 			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
+			m.Crc64 = 0
+			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ContentChecksum = append(m.ContentChecksum[:0], dAtA[iNdEx:postIndex]...)
-			if m.ContentChecksum == nil {
-				m.ContentChecksum = []byte{}
-			}
-			iNdEx = postIndex
+			m.Crc64 = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3318,6 +3318,26 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				m.Receipt = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ViolatesImmutability", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ViolatesImmutability = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3560,6 +3580,16 @@ func (m *Part) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crc64", wireType)
+			}
+			m.Crc64 = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Crc64 = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

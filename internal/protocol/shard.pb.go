@@ -1125,9 +1125,11 @@ type SetTags struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Tags    []byte                 `protobuf:"bytes,2,opt,name=tags,proto3" json:"tags,omitempty"`
 	// From LookupResponse; stops a delayed duplicate from undoing a later change.
-	TagsRevision  uint64 `protobuf:"varint,3,opt,name=tags_revision,json=tagsRevision,proto3" json:"tags_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TagsRevision uint64 `protobuf:"varint,3,opt,name=tags_revision,json=tagsRevision,proto3" json:"tags_revision,omitempty"`
+	// From Revision2, the command then sets Object.is_immutable instead, whatever the tags_revision.
+	MakesImmutable bool `protobuf:"varint,4,opt,name=makes_immutable,json=makesImmutable,proto3" json:"makes_immutable,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SetTags) Reset() {
@@ -1179,6 +1181,13 @@ func (x *SetTags) GetTagsRevision() uint64 {
 		return x.TagsRevision
 	}
 	return 0
+}
+
+func (x *SetTags) GetMakesImmutable() bool {
+	if x != nil {
+		return x.MakesImmutable
+	}
+	return false
 }
 
 // ExtendRead restarts the read lease of a version that is not queued for deletion, and
@@ -2228,11 +2237,12 @@ const file_shard_proto_rawDesc = "" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12\x17\n" +
 	"\apart_id\x18\x02 \x01(\fR\x06partId\"*\n" +
 	"\vAbortUpload\x12\x1b\n" +
-	"\tupload_id\x18\x01 \x01(\fR\buploadId\"\\\n" +
+	"\tupload_id\x18\x01 \x01(\fR\buploadId\"\x85\x01\n" +
 	"\aSetTags\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04tags\x18\x02 \x01(\fR\x04tags\x12#\n" +
-	"\rtags_revision\x18\x03 \x01(\x04R\ftagsRevision\"\x80\x01\n" +
+	"\rtags_revision\x18\x03 \x01(\x04R\ftagsRevision\x12'\n" +
+	"\x0fmakes_immutable\x18\x04 \x01(\bR\x0emakesImmutable\"\x80\x01\n" +
 	"\n" +
 	"ExtendRead\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +

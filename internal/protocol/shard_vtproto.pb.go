@@ -471,6 +471,7 @@ func (m *SetTags) CloneVT() *SetTags {
 	r := new(SetTags)
 	r.Version = m.Version
 	r.TagsRevision = m.TagsRevision
+	r.MakesImmutable = m.MakesImmutable
 	if rhs := m.Tags; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1684,6 +1685,9 @@ func (this *SetTags) EqualVT(that *SetTags) bool {
 		return false
 	}
 	if this.TagsRevision != that.TagsRevision {
+		return false
+	}
+	if this.MakesImmutable != that.MakesImmutable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3287,6 +3291,16 @@ func (m *SetTags) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MakesImmutable {
+		i--
+		if m.MakesImmutable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.TagsRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TagsRevision))
 		i--
@@ -4743,6 +4757,9 @@ func (m *SetTags) SizeVT() (n int) {
 	}
 	if m.TagsRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TagsRevision))
+	}
+	if m.MakesImmutable {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7667,6 +7684,26 @@ func (m *SetTags) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MakesImmutable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MakesImmutable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

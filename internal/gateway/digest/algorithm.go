@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"github.com/minio/crc64nvme"
+
+	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
 )
 
 // Algorithm is a value of x-amz-checksum-algorithm.
@@ -73,41 +75,22 @@ func (a *Algorithm) ComputeComposite(parts []Part) (string, error) {
 // ComputeFullObject returns the CRC of the concatenated parts without reading them.
 func (a *Algorithm) ComputeFullObject(parts []Part) (string, error) {
 	size := a.New().Size()
-	one := uint64(1) << (8*size - 1)
 	var crc uint64
 	for _, part := range parts {
 		sum, err := decode(part.Checksum, size)
 		if err != nil {
 			return "", err
 		}
-		// crc(A + B) = crc(A) * x^(8 len(B)) + crc(B), modulo the polynomial.
-		for power, exponent := one>>8, part.Size; exponent > 0; exponent >>= 1 {
-			if exponent&1 != 0 {
-				crc = a.multiplyPolynomials(crc, power, one)
-			}
-			power = a.multiplyPolynomials(power, power, one)
-		}
-		crc ^= binary.BigEndian.Uint64(append(make([]byte, 8-size), sum...))
+		partCRC := binary.BigEndian.Uint64(append(make([]byte, 8-size), sum...))
+		crc = checksum.CombineCRCs(a.polynomial, crc, partCRC, part.Size)
 	}
 	return Encode(binary.BigEndian.AppendUint64(nil, crc)[8-size:]), nil
 }
 
-// multiplyPolynomials multiplies in the bit-reversed representation, in which x^0 is the bit one.
-func (a *Algorithm) multiplyPolynomials(left, right, one uint64) uint64 {
-	var product uint64
-	for bit := one; bit != 0; bit >>= 1 {
-		if left&bit != 0 {
-			product ^= right
-		}
-		right = right>>1 ^ a.polynomial*(right&1)
-	}
-	return product
-}
-
-func decode(checksum string, size int) ([]byte, error) {
-	sum, err := base64.StdEncoding.DecodeString(checksum)
+func decode(encoded string, size int) ([]byte, error) {
+	sum, err := base64.StdEncoding.DecodeString(encoded)
 	if err != nil || len(sum) != size {
-		return nil, fmt.Errorf("part checksum %.64q is not the base64 encoding of %d bytes", checksum, size)
+		return nil, fmt.Errorf("part checksum %.64q is not the base64 encoding of %d bytes", encoded, size)
 	}
 	return sum, nil
 }

@@ -37,13 +37,20 @@ func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
 		return err
 	}
 	previous := t.getVersion(t.command.BucketId, t.command.Key)
+	isConditionMet := commit.Condition.IsMet(previous.GetObject())
 	switch {
-	case !commit.Condition.IsMet(previous.GetObject()) || t.violatesWriteOnce(previous):
-		t.recordOutcome(write, fingerprint, t.addReceipt(newFailedOutcome(previous), commit))
+	case !isConditionMet || t.violatesImmutability(previous, commit.Object):
+		outcome := newFailedOutcome(previous)
+		outcome.Receipt = commit.Receipt
+		outcome.ViolatesImmutability = isConditionMet && (t.getRevision() >= protocol.Revision2)
+		t.recordOutcome(write, fingerprint, outcome)
 		t.releaseStagedContent(commit)
 	case isProbe(commit):
 		t.result.Outcome = &protocol.Outcome{PreviousVersion: previous.GetObject().GetVersion()}
 	default:
+		if previous.GetObject().GetIsImmutable() && (t.getRevision() >= protocol.Revision2) {
+			commit.Object.IsImmutable = true
+		}
 		t.replaceVersion(previous, t.acceptContent(commit, completion))
 		t.recordOutcome(write, fingerprint, t.addReceipt(t.newCommittedOutcome(previous), commit))
 	}
@@ -99,14 +106,6 @@ func (t *transaction) releaseStagedContent(commit *protocol.Commit) {
 	}
 }
 
-func (t *transaction) makeTombstoneKey() rowKey {
-	return t.makeKey(tableTombstones).addUint32(t.command.BucketId).addString(t.command.Key)
-}
-
-func (t *transaction) violatesWriteOnce(previous *row.Version) bool {
-	return t.command.IsWriteOnce && (previous != nil || t.getRow(t.makeTombstoneKey(), nil))
-}
-
 func (t *transaction) applyDelete(deletion *protocol.Delete) *protocol.Error {
 	write := t.locateWrite(t.command.BucketId, t.command.Key, deletion.Write)
 	fingerprint := computeFingerprint(nil, deletion.Condition)
@@ -124,7 +123,7 @@ func (t *transaction) applyDelete(deletion *protocol.Delete) *protocol.Error {
 	if previous != nil {
 		t.replaceVersion(previous, nil)
 		if t.command.IsWriteOnce {
-			t.setBytes(t.makeTombstoneKey(), nil)
+			t.saveTombstone(previous.Object)
 		}
 	}
 	t.recordOutcome(write, fingerprint, t.newCommittedOutcome(previous))
@@ -165,6 +164,11 @@ func (t *transaction) applySetTags(request *protocol.SetTags) *protocol.Error {
 		return cmp.Or(t.checkBucket(), newAbsentKeyError(t.command.Key))
 	}
 	if version.Object.Version == request.Version {
+		if request.MakesImmutable && (t.getRevision() >= protocol.Revision2) {
+			version.Object.IsImmutable = true
+			t.setRow(t.makeVersionKey(t.command.BucketId, t.command.Key), version)
+			return nil
+		}
 		if version.TagsRevision == request.TagsRevision {
 			version.Object.Tags = request.Tags
 			version.TagsRevision++

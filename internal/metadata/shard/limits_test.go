@@ -18,6 +18,7 @@ func TestLargestLookupFitsInOneMessage(t *testing.T) {
 		Number: protocol.MaxPartCount, PartId: make([]byte, protocol.UUIDSize), Size: protocol.MaxObjectBytes, ModifiedUnixMs: maxUnixMs,
 		Checksum: make([]byte, maxChecksumBytes), Etag: strings.Repeat("e", protocol.MaxETagBytes), Attributes: make([]byte, maxPartAttributesBytes),
 	}
+	part.Crc64 = math.MaxUint64
 	require.NoError(t, validatePart(part))
 	stripe := &protocol.Stripe{AttemptId: make([]byte, protocol.AttemptIDSize), Offset: protocol.MaxObjectBytes, Size: math.MaxUint32, DataFragmentCount: 1}
 	for index := range uint32(protocol.MaxStripeFragments) {

@@ -62,19 +62,6 @@ func TestProbeNeverCommits(t *testing.T) {
 	}
 }
 
-func TestWriteOnceKeyNeverHoldsSecondContent(t *testing.T) {
-	r := newReplica(t)
-	r.isWriteOnce = true
-	r.requireOutcome(kindCommitted, r.newDelete("key"))
-	put := r.newPut("key")
-	r.requireOutcome(kindCommitted, put)
-	r.requireOutcome(kindCommitted, put)
-	r.requireOutcome(kindFailed, r.newPut("key"))
-	r.requireOutcome(kindCommitted, r.newDelete("key"))
-	r.requireNoLeak()
-	r.requireOutcome(kindFailed, r.newPut("key"))
-}
-
 func TestCommandCannotAffectAttemptOfAnotherKey(t *testing.T) {
 	r := newReplica(t)
 	other, put := r.newStripe("other key"), r.newPut("key")

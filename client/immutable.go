@@ -1,0 +1,42 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// MakeImmutable gives an existing version the protection of PutOptions.IsImmutable, and keeps its version number.
+// It fails with ErrPreconditionFailed if the key has another version.
+// It has no effect while a metadata server runs v0.2.0.
+func (c *Client) MakeImmutable(ctx context.Context, bucket, key string, version uint64) error {
+	return c.useKey(ctx, "make immutable", bucket, key, func(t target) error {
+		response, err := c.lookUpKey(ctx, t, &protocol.LookupRequest{}, nil)
+		if err != nil {
+			return err
+		}
+		object := response.Object
+		if object.GetVersion() != version {
+			return fmt.Errorf("%w: the key has version %d, expected %d",
+				ErrPreconditionFailed, object.GetVersion(), version)
+		}
+		if object.GetIsImmutable() {
+			return nil
+		}
+		operation := &protocol.Command_SetTags{SetTags: &protocol.SetTags{
+			Version: version, Tags: object.GetTags(), TagsRevision: response.TagsRevision, MakesImmutable: true,
+		}}
+		_, err = c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, ErrUnavailable)
+		return err
+	})
+}
+
+// newImmutableError describes a put that the shard has refused because of its content.
+func (c *Client) newImmutableError(t target) error {
+	if c.router.View().Bucket(t.bucketID).GetIsWriteOnce() {
+		return fmt.Errorf("%w: the bucket is write-once, and the key has held other content", ErrPreconditionFailed)
+	}
+	return fmt.Errorf("%w: the key holds other content and is immutable, as the files of a published run are; "+
+		"delete it first to replace it", ErrPreconditionFailed)
+}

@@ -1,0 +1,42 @@
+package checksum
+
+import (
+	"math/bits"
+
+	"github.com/minio/crc64nvme"
+)
+
+// ComputeCRC64 returns the CRC-64/NVME of data.
+func ComputeCRC64(data []byte) uint64 { return crc64nvme.Checksum(data) }
+
+// CombineCRC64 is CombineCRCs for the results of ComputeCRC64.
+func CombineCRC64(prefixCRC, suffixCRC uint64, suffixSize int64) uint64 {
+	return CombineCRCs(crc64nvme.NVME, prefixCRC, suffixCRC, suffixSize)
+}
+
+// CombineCRCs returns the CRC of a concatenation without reading it. polynomial is bit-reversed.
+func CombineCRCs(polynomial, prefixCRC, suffixCRC uint64, suffixSize int64) uint64 {
+	// crc(prefix + suffix) = crc(prefix) * x^(8 suffixSize) + crc(suffix), modulo the polynomial.
+	power := getUnitBit(polynomial) >> 8
+	for exponent := suffixSize; exponent > 0; exponent >>= 1 {
+		if exponent&1 != 0 {
+			prefixCRC = multiplyModulo(prefixCRC, power, polynomial)
+		}
+		power = multiplyModulo(power, power, polynomial)
+	}
+	return prefixCRC ^ suffixCRC
+}
+
+// getUnitBit returns the bit that represents x^0, which every CRC polynomial contains.
+func getUnitBit(polynomial uint64) uint64 { return 1 << (bits.Len64(polynomial) - 1) }
+
+func multiplyModulo(left, right, polynomial uint64) uint64 {
+	var product uint64
+	for bit := getUnitBit(polynomial); bit != 0; bit >>= 1 {
+		if left&bit != 0 {
+			product ^= right
+		}
+		right = (right >> 1) ^ (polynomial * (right & 1))
+	}
+	return product
+}
