@@ -171,7 +171,7 @@ func TestClientFollowsARecreatedBucket(t *testing.T) {
 		_, err = f.store.Put(f.ctx, bucket, "key", bytes.NewReader(data), client.PutOptions{Progress: func(int64) { recreateBucket() }})
 		require.NoError(t, err)
 		f.requireContent("key", data)
-		_, err = f.store.Put(f.ctx, bucket, "key", bytes.NewReader(data), client.PutOptions{})
+		_, err = f.store.Put(f.ctx, bucket, "key", bytes.NewReader(data[1:]), client.PutOptions{})
 		require.ErrorIs(t, err, client.ErrPreconditionFailed)
 
 		info, err := f.store.GetBucket(f.ctx, bucket)

@@ -77,7 +77,11 @@ func (p *publication) publishRun(ctx context.Context) (RunInfo, error) {
 	if err != nil {
 		return RunInfo{}, err
 	}
-	return published, p.restoreRun(ctx, published.Manifest)
+	err = p.restoreRun(ctx, published.Manifest)
+	if err != nil {
+		return RunInfo{}, err
+	}
+	return published, p.client.ensureImmutable(ctx, published.ManifestInfo)
 }
 
 func (p *publication) createRun(ctx context.Context) (RunInfo, error) {
@@ -161,8 +165,11 @@ func (p *publication) ensureStored(ctx context.Context, file *ManifestFile, addB
 		return nil
 	}}
 	info, _, err := p.uploadIfAbsent(ctx, file.Path, false, options)
-	if err != nil || info.Version == file.Version {
+	if err != nil {
 		return err
+	}
+	if info.Version == file.Version {
+		return p.client.ensureImmutable(ctx, info)
 	}
 	stored, err := p.describeObject(ctx, file.Path, info)
 	if err != nil {
@@ -172,7 +179,7 @@ func (p *publication) ensureStored(ctx context.Context, file *ManifestFile, addB
 		return p.newConflictError(stored, "delete the object and publish again to restore it")
 	}
 	file.Version = stored.Version
-	return nil
+	return p.client.ensureImmutable(ctx, info)
 }
 
 // uploadIfAbsent returns the object at the key of path, which it creates from the local file if there is none.
@@ -194,7 +201,7 @@ func (p *publication) uploadIfAbsent(
 		return info, true, nil
 	}
 	if !isKeyOccupied(err) {
-		return ObjectInfo{}, false, explainWriteOnce(err)
+		return ObjectInfo{}, false, err
 	}
 	info, err = p.client.Stat(ctx, p.bucket, key)
 	return info, false, err
@@ -204,15 +211,6 @@ func (p *publication) uploadIfAbsent(
 func isKeyOccupied(err error) bool {
 	failure, isWrapped := errors.AsType[*Error](err)
 	return isWrapped && errors.Is(err, ErrPreconditionFailed) && failure.CurrentVersion != 0
-}
-
-// explainWriteOnce adds the only reason for which IfAbsent fails on an absent key.
-func explainWriteOnce(err error) error {
-	failure, isWrapped := errors.AsType[*Error](err)
-	if isWrapped && errors.Is(err, ErrPreconditionFailed) {
-		failure.Err = fmt.Errorf("%w, but was deleted from a write-once bucket; use a new prefix", failure.Err)
-	}
-	return err
 }
 
 // describeObject returns the manifest entry of an object. It reads a multipart
@@ -263,7 +261,7 @@ func (p *publication) commitManifest(ctx context.Context) (RunInfo, error) {
 	key := joinKey(p.prefix, ManifestName)
 	info, putErr := p.client.Put(ctx, p.bucket, key, bytes.NewReader(encoded.Bytes()), options)
 	if !isKeyOccupied(putErr) {
-		return newRunInfo(manifest, info), explainWriteOnce(putErr)
+		return newRunInfo(manifest, info), putErr
 	}
 	// Another publisher was first. That is a success if it published the same content.
 	published, err := p.client.readManifest(ctx, p.bucket, p.prefix)

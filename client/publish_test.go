@@ -194,6 +194,7 @@ func TestPublishChecksItsObjectsBeforeTheCommit(t *testing.T) {
 		f.requireDownload("deleted", run)
 
 		err := f.publishWithChange(directory, "replaced", func() error {
+			assert.NoError(t, f.deleteKey("replaced/log"))
 			_, err := f.store.Put(f.ctx, bucket, "replaced/log", strings.NewReader("cycle 2"), client.PutOptions{})
 			return err
 		})
@@ -207,6 +208,7 @@ func TestPublishFailsIfItCannotRestoreAnObject(t *testing.T) {
 		directory := writeRun(t, generateSmallRun())
 		_, err := f.publishRun(directory, "run")
 		require.NoError(t, err)
+		require.NoError(t, f.deleteKey("run/log"))
 		f.putData("run/log", []byte("cycle 2"))
 		_, err = f.publishRun(directory, "run")
 		assert.ErrorIs(t, err, client.ErrPreconditionFailed)
@@ -214,7 +216,7 @@ func TestPublishFailsIfItCannotRestoreAnObject(t *testing.T) {
 		f.requireContent("run/log", []byte("cycle 2"))
 
 		require.NoError(t, f.store.CreateBucket(f.ctx, "archive", client.BucketOptions{IsWriteOnce: true}))
-		_, err = f.store.Publish(f.ctx, directory, "archive", "run", client.PublishOptions{})
+		_, err = f.store.Put(f.ctx, "archive", "run/log", strings.NewReader("cycle 2"), client.PutOptions{})
 		require.NoError(t, err)
 		_, err = f.store.Delete(f.ctx, "archive", "run/log", client.DeleteOptions{})
 		require.NoError(t, err)
@@ -243,6 +245,7 @@ func TestCopiedRunIsAccepted(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, repeated.TransferredCount)
 
+		require.NoError(t, f.deleteKey("copy/lane/reads"))
 		f.putMultipart("copy/lane/reads", testutil.GenerateBytes(smallSize))
 		destination := t.TempDir()
 		_, err = f.store.Download(f.ctx, bucket, "copy", destination, client.DownloadOptions{})

@@ -1,0 +1,78 @@
+package client_test
+
+import (
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+)
+
+func (f *fixture) requireImmutable(key string) {
+	f.t.Helper()
+	_, err := f.store.Put(f.ctx, bucket, key, strings.NewReader("other"), client.PutOptions{})
+	require.ErrorIs(f.t, err, client.ErrPreconditionFailed, key)
+	require.ErrorContains(f.t, err, "immutable")
+}
+
+// copyObject returns a mutable copy, as an S3 tool would write it.
+func (f *fixture) copyObject(sourceKey, destinationKey string) client.ObjectInfo {
+	reader, err := f.store.Get(f.ctx, bucket, sourceKey, client.GetOptions{})
+	require.NoError(f.t, err)
+	defer reader.Close()
+	content, err := io.ReadAll(reader)
+	require.NoError(f.t, err)
+	return f.putData(destinationKey, content)
+}
+
+func TestPublishProtectsObjectsThatItFinds(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := writeRun(t, generateSmallRun())
+		_, err := f.publishRun(directory, "run")
+		require.NoError(t, err)
+		paths := []string{"log", "lane/reads", client.ManifestName}
+		for prefix, existingPaths := range map[string][]string{"resumed": paths[:1], "repeated": paths} {
+			var copies []client.ObjectInfo
+			for _, path := range existingPaths {
+				copies = append(copies, f.copyObject("run/"+path, prefix+"/"+path))
+			}
+			_, err = f.publishRun(directory, prefix)
+			require.NoError(t, err)
+			for _, path := range paths {
+				f.requireImmutable(prefix + "/" + path)
+			}
+			for _, copied := range copies {
+				info, err := f.store.Stat(f.ctx, bucket, copied.Key)
+				require.NoError(t, err)
+				require.Equal(t, copied.Version, info.Version)
+			}
+		}
+	})
+}
+
+func TestPublishRestoresObjectInWriteOnceBucket(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := writeRun(t, generateSmallRun())
+		require.NoError(t, f.store.CreateBucket(f.ctx, "archive", client.BucketOptions{IsWriteOnce: true}))
+		_, err := f.store.Publish(f.ctx, directory, "archive", "run", client.PublishOptions{})
+		require.NoError(t, err)
+		_, err = f.store.Delete(f.ctx, "archive", "run/log", client.DeleteOptions{})
+		require.NoError(t, err)
+		restored, err := f.store.Publish(f.ctx, directory, "archive", "run", client.PublishOptions{})
+		require.NoError(t, err)
+		require.Equal(t, 1, restored.TransferredCount)
+	})
+}
+
+func TestMakeImmutableRefusesReplacedVersion(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		replaced := f.putData("key", []byte("first"))
+		f.putData("key", []byte("second"))
+		require.ErrorIs(t, f.store.MakeImmutable(f.ctx, bucket, "key", replaced.Version), client.ErrPreconditionFailed)
+		current := f.putData("key", []byte("third"))
+		require.NoError(t, f.store.MakeImmutable(f.ctx, bucket, "key", current.Version))
+		f.requireImmutable("key")
+	})
+}
