@@ -38,6 +38,30 @@ would be refused outside its systemd sandbox. The mount table distinguishes the 
 
 Not detected: a mount that is already missing at the first start of this release, and another empty file system at the same mount point.
 
+## A disk that returns after the cluster has healed
+
+The limit of m fragments on successors ends when their predecessors leave the map, and six servers cannot obey it at all. A remount then hid
+the successors, while the collector deleted the returned disks' fragments as dead. They were the only reachable copies.
+
+| Servers swapped, then remounted together | Unreadable before | Now |
+|---|---|---|
+| 3 of 8 | 2 of 20 in one run | 0 |
+| 3 of 6, 6 of 6, and 4 of 6 whose originals were still in the map | 20 of 20 each | 0 |
+| 4 of 6 with two disks each, without restarts | 40 of 40 | 0 |
+
+The options were reasoned; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Refuse the older store while its successor holds data | The mount hides the successor all the same. Objects stay unreadable until an operator acts, and a ten-second mistake needs one too. |
+| Keep the limit of m for as long as a predecessor could return | In time every disk is a successor, and no stripe could be placed. |
+| Reference the old fragments again, in place | They are dead, and their deletes may be queued or in transit. |
+| **Hold reclamation on a returned disk, and copy its fragments into unreadable stripes** | It reuses the search by checksum of a metadata recovery. Objects that were written to the successors alone still need them. |
+
+A hold until no stripe is degraded would deadlock where the repair needs the returned disk's space, and a large cluster often has some degraded
+stripe. No hold for degraded stripes would lose the first disk's copies when servers are remounted seconds apart. So degraded stripes extend it for
+`repair_delay` only. Puts are limited to m fragments on held disks: otherwise neither set of mounts would make every object readable.
+
 ## Labels
 
 A label could not change once a node held data, so a mistyped rack was permanent. Accepting the change is not enough, since stripes

@@ -95,6 +95,9 @@ func formatStatus(status *admin.Status) string {
 	for _, mount := range status.MissingMounts {
 		fmt.Fprintf(&text, "mounts:       %s\n", mount)
 	}
+	for _, description := range status.DescribeSwappedDisks() {
+		fmt.Fprintf(&text, "mounts:       %s\n", description)
+	}
 	writeOfflineReasons(&text, status.Nodes)
 	fmt.Fprintf(&text, "shards:       %d, %d under-replicated, %d without a leader\n", status.ShardCount, status.UnderReplicatedShardCount, status.LeaderlessShardCount)
 	if status.BalancingShardCount > 0 {

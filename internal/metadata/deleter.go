@@ -103,6 +103,9 @@ func (s *Server) startDeletes(view *clustermap.View, schedule *deleteSchedule, p
 	}
 	for index := phase; index < len(view.Disks()) && len(candidates) > 0; index += phaseCount {
 		disk := view.Disks()[index]
+		if disk.IsReclamationHeld() {
+			continue
+		}
 		var states []*shardState
 		var fragmentCount uint64
 		for _, state := range candidates {

@@ -111,7 +111,8 @@ func (s *Server) readVerdicts(
 	if err != nil {
 		return err
 	}
-	isHeld := s.options.Router.View().Group(read.shard.id).HasUnconfirmedRecovery()
+	view := s.options.Router.View()
+	isHeld := view.Group(read.shard.id).HasUnconfirmedRecovery() || view.Disk(diskID).IsReclamationHeld()
 	for position, verdict := range verdicts {
 		if isHeld && (verdict != protocol.Verdict_VERDICT_KEEP) {
 			verdict = protocol.Verdict_VERDICT_HELD

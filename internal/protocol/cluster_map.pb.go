@@ -738,6 +738,9 @@ type Disk struct {
 	MountPoint string `protobuf:"bytes,13,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
 	// Its node's latest registration lists path with nothing mounted at mount_point, so no store there is accepted.
 	IsUnmounted bool `protobuf:"varint,14,opt,name=is_unmounted,json=isUnmounted,proto3" json:"is_unmounted,omitempty"`
+	// From Revision2: its store had been replaced and is back, which may have hidden its successor. Its obsolete
+	// fragments may be the only reachable copies, so none is deleted until the planner clears this.
+	IsReturned bool `protobuf:"varint,15,opt,name=is_returned,json=isReturned,proto3" json:"is_returned,omitempty"`
 	// From the latest heartbeat that reported the disk online or, at Revision1, its registration.
 	Class         DiskClass `protobuf:"varint,60,opt,name=class,proto3,enum=cpstore.DiskClass" json:"class,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -868,6 +871,13 @@ func (x *Disk) GetMountPoint() string {
 func (x *Disk) GetIsUnmounted() bool {
 	if x != nil {
 		return x.IsUnmounted
+	}
+	return false
+}
+
+func (x *Disk) GetIsReturned() bool {
+	if x != nil {
+		return x.IsReturned
 	}
 	return false
 }
@@ -1565,7 +1575,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"mountPoint\x12!\n" +
 	"\fis_unmounted\x18\x1f \x01(\bR\visUnmounted\x125\n" +
 	"\x17maintenance_end_unix_ms\x18F \x01(\x03R\x14maintenanceEndUnixMs\x12+\n" +
-	"\x11maintenance_epoch\x18G \x01(\x04R\x10maintenanceEpoch\"\xd0\x03\n" +
+	"\x11maintenance_epoch\x18G \x01(\x04R\x10maintenanceEpoch\"\xf1\x03\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x17\n" +
@@ -1586,7 +1596,9 @@ const file_cluster_map_proto_rawDesc = "" +
 	"isReplaced\x12\x1f\n" +
 	"\vmount_point\x18\r \x01(\tR\n" +
 	"mountPoint\x12!\n" +
-	"\fis_unmounted\x18\x0e \x01(\bR\visUnmounted\x12(\n" +
+	"\fis_unmounted\x18\x0e \x01(\bR\visUnmounted\x12\x1f\n" +
+	"\vis_returned\x18\x0f \x01(\bR\n" +
+	"isReturned\x12(\n" +
 	"\x05class\x18< \x01(\x0e2\x12.cpstore.DiskClassR\x05class\"\xf3\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +

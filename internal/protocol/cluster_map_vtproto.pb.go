@@ -166,6 +166,7 @@ func (m *Disk) CloneVT() *Disk {
 	r.IsReplaced = m.IsReplaced
 	r.MountPoint = m.MountPoint
 	r.IsUnmounted = m.IsUnmounted
+	r.IsReturned = m.IsReturned
 	r.Class = m.Class
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -676,6 +677,9 @@ func (this *Disk) EqualVT(that *Disk) bool {
 		return false
 	}
 	if this.IsUnmounted != that.IsUnmounted {
+		return false
+	}
+	if this.IsReturned != that.IsReturned {
 		return false
 	}
 	if this.Class != that.Class {
@@ -1449,6 +1453,16 @@ func (m *Disk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.IsReturned {
+		i--
+		if m.IsReturned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.IsUnmounted {
 		i--
@@ -2350,6 +2364,9 @@ func (m *Disk) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsUnmounted {
+		n += 2
+	}
+	if m.IsReturned {
 		n += 2
 	}
 	if m.Class != 0 {
@@ -4108,6 +4125,26 @@ func (m *Disk) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnmounted = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReturned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReturned = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)

@@ -50,11 +50,6 @@ func TestWritesResumeAfterDataDirectoriesAreMountedAgain(t *testing.T) {
 		t.Run(fmt.Sprint(absence.serverCount, " servers for ", absence.duration), func(t *testing.T) {
 			runSimulation(t, func(options *simcluster.Options) { options.StorageCount = 8 }, func(_ *testing.T, f *fixture) {
 				f.putFullStripes("before-", 20)
-				// A simulated repair could finish between two restarts. The original disks would
-				// then be removed, and the remount would be the loss of three regular disks.
-				for _, storage := range f.ListNodes(config.RoleStorage)[:absence.serverCount] {
-					require.NoError(f.t, storage.Shutdown())
-				}
 				f.runWithEmptyDirectories(absence.serverCount, 0, func() { time.Sleep(absence.duration) })
 				time.Sleep(30 * time.Second)
 				f.requireHealthWithin(10 * time.Minute)

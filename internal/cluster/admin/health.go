@@ -22,6 +22,8 @@ const (
 	healthyPeriod = 2 * time.Second
 	// stateMissing is the DiskStatus.State of a configured disk that is not in the map.
 	stateMissing = "missing"
+	// stateReplaced is that of an offline disk whose path holds another store.
+	stateReplaced = "replaced"
 )
 
 // WaitUntilHealthy returns a status once no node, disk, shard or stripe has needed attention for healthyPeriod.
@@ -85,6 +87,7 @@ func (s *Status) listProblems() (problems []string) {
 			problems = append(problems, mount.String())
 		}
 	}
+	problems = append(problems, s.DescribeSwappedDisks()...)
 	// A lost disk matters only until its stripes are rebuilt, and those count as degraded.
 	addCount("offline disks", uint64(s.Capacity.OfflineDiskCount-s.lostOfflineDiskCount))
 	addCount("draining disks", uint64(s.Repair.DrainingDiskCount))

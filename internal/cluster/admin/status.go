@@ -159,6 +159,8 @@ type DiskStatus struct {
 	OfflineReason string `json:"offline_reason,omitempty"`
 	// DrainedShardCount reaches Status.ShardCount when a draining disk is about to be removed.
 	DrainedShardCount int `json:"drained_shard_count,omitempty"`
+	// IsReturned means that the disk is back after its replacement, and that nothing is deleted from it yet.
+	IsReturned bool `json:"is_returned,omitempty"`
 }
 
 // GetStatus asks the control leader for the cluster's state.
@@ -302,6 +304,7 @@ func (s *Status) addDisk(disk *protocol.Disk, report *protocol.DiskReport) DiskS
 		Class: disk.Class.FormatName(),
 	}
 	status.OfflineReason = report.GetOfflineReason()
+	status.IsReturned = disk.IsReturned
 	if report != nil && !report.IsOffline {
 		status.CapacityBytes, status.FreeBytes, status.StoredBytes = report.CapacityBytes, report.FreeBytes, report.StoredBytes
 	}
@@ -311,7 +314,7 @@ func (s *Status) addDisk(disk *protocol.Disk, report *protocol.DiskReport) DiskS
 	s.Reclamation.OldestUnconfirmedAgeSeconds = max(s.Reclamation.OldestUnconfirmedAgeSeconds, float64(report.GetOldestUnconfirmedAgeMs())/1000)
 	// Its successor is in service, and its stripes count as degraded until they are rebuilt.
 	if disk.IsReplaced && status.IsOffline {
-		status.State = "replaced"
+		status.State = stateReplaced
 		return status
 	}
 	if status.IsOffline && disk.State != protocol.State_STATE_DRAINING {

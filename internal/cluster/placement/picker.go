@@ -79,6 +79,10 @@ func (p *Picker) addCandidates(candidates []candidate, totalWeight float64) {
 		if disk.CapacityBytes > 0 {
 			weight = min(max(float64(disk.FreeBytes)/meanFreeBytes, minWeight), maxWeight)
 		}
+		// CheckReturned limits the fragments of a stripe on such disks.
+		if disk.IsReturned {
+			weight = minWeight
+		}
 		candidates[index].weight = weight
 		unscaledWeight += weight
 	}

@@ -48,3 +48,21 @@ func CheckReplaced(view *clustermap.View, diskIDs []uint32) error {
 	}
 	return nil
 }
+
+// CheckReturned returns ATTEMPT_EXPIRED if more than m of a new stripe's disks have is_returned set.
+// An operator who mounts their successors again would make that stripe unreadable.
+func CheckReturned(view *clustermap.View, diskIDs []uint32) error {
+	var returnedCount uint32
+	for _, diskID := range diskIDs {
+		if view.Disk(diskID).GetIsReturned() {
+			returnedCount++
+		}
+	}
+	limit := view.Settings().ParityFragmentCount
+	if returnedCount > limit {
+		return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED,
+			"stripe has %d fragments on disks that have displaced newer ones, the limit is %d; see 'cpstore status'",
+			returnedCount, limit)
+	}
+	return nil
+}

@@ -78,6 +78,7 @@ func (d *draft) plan(observed *observation) {
 		return observed.nodes[node.Id].heartbeat.MetadataSpace.IsFull()
 	})
 	newBalancer(d, candidates).balance(observed.groupReports, observed.load)
+	d.releaseReturnedDisks(observed, lostTimeout)
 	d.drainReplacedDisks(observed, lostTimeout)
 	d.finishDrains(observed.groupReports)
 	d.finishRelabeling(observed.groupReports)

@@ -160,6 +160,7 @@ func (d *draft) updateDisks(node *protocol.Node, listedDisks []*protocol.Disk) {
 			continue
 		}
 		disk := findStore(disks, listed.StoreId)
+		wasReplaced := disk.GetIsReplaced()
 		if disk.NeedsNewID() {
 			disk.StoreId = 0
 			disk = nil
@@ -167,6 +168,9 @@ func (d *draft) updateDisks(node *protocol.Node, listedDisks []*protocol.Disk) {
 		if disk == nil {
 			disk = &protocol.Disk{Id: uint32(len(d.Disks) + 1), NodeId: node.Id, StoreId: listed.StoreId, State: node.State}
 			d.Disks = append(d.Disks, disk)
+		}
+		if wasReplaced && (d.Settings.Revision >= protocol.Revision2) {
+			disk.IsReturned = true
 		}
 		disk.Path, disk.IsOffline = listed.Path, listed.IsOffline
 		disk.CapacityBytes, disk.FreeBytes, disk.StoredBytes = listed.CapacityBytes, listed.FreeBytes, listed.StoredBytes

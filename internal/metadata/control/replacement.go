@@ -16,7 +16,7 @@ func (d *draft) drainReplacedDisks(observed *observation, lostTimeout time.Durat
 	isDue := func(disk *protocol.Disk) bool {
 		return disk.IsReplaced && disk.State == stateLost && observed.diskOutages[disk.Id] >= lostTimeout
 	}
-	if !slices.ContainsFunc(d.Disks, isDue) || d.mayHaveDegradedStripe(observed.groupReports) {
+	if !slices.ContainsFunc(d.Disks, isDue) || (d.findWorstStripeState(observed.groupReports) != stripeComplete) {
 		return
 	}
 	for _, disk := range d.Disks {
@@ -26,14 +26,51 @@ func (d *draft) drainReplacedDisks(observed *observation, lostTimeout time.Durat
 	}
 }
 
-func (d *draft) mayHaveDegradedStripe(reports map[uint32]*protocol.GroupReport) bool {
+// releaseReturnedDisks resumes the reclamation on returned disks once no stripe can need their obsolete fragments.
+// A degraded stripe delays that for lostTimeout after the latest replacement: further disks may be swapped meanwhile,
+// but its repair may need the space.
+func (d *draft) releaseReturnedDisks(observed *observation, lostTimeout time.Duration) {
+	if !slices.ContainsFunc(d.Disks, (*protocol.Disk).GetIsReturned) {
+		return
+	}
+	worstState := d.findWorstStripeState(observed.groupReports)
+	mayBeNeeded := func(disk *protocol.Disk) bool {
+		if !disk.IsReplaced || (disk.State != stateLost) {
+			return false
+		}
+		isRecent := observed.diskOutages[disk.Id] < lostTimeout
+		return (worstState == stripeUnreadable) || ((worstState == stripeDegraded) && isRecent)
+	}
+	if slices.ContainsFunc(d.Disks, mayBeNeeded) {
+		return
+	}
+	for _, disk := range d.Disks {
+		disk.IsReturned = false
+	}
+}
+
+// stripeState is ordered by severity.
+type stripeState int
+
+const (
+	stripeComplete stripeState = iota
+	stripeDegraded
+	stripeUnreadable
+)
+
+// findWorstStripeState assumes stripeUnreadable for a shard without a complete count of the present unreachable disks.
+func (d *draft) findWorstStripeState(reports map[uint32]*protocol.GroupReport) stripeState {
 	unreachableDisksHash := clustermap.New(d.CloneVT()).HashUnreachableDisks()
+	worstState := stripeComplete
 	for shardID := range d.Settings.ShardCount {
 		report := reports[shardID].GetRepair()
-		isCurrent := report.GetUnreachableDisksHash() == unreachableDisksHash && !report.IsCountIncomplete
-		if !isCurrent || report.DegradedStripeCount > 0 {
-			return true
+		isCurrent := (report.GetUnreachableDisksHash() == unreachableDisksHash) && !report.IsCountIncomplete
+		if !isCurrent || (report.UnreadableStripeCount > 0) {
+			return stripeUnreadable
+		}
+		if report.DegradedStripeCount > 0 {
+			worstState = stripeDegraded
 		}
 	}
-	return false
+	return worstState
 }

@@ -82,6 +82,10 @@ func (a *adoption) planInPlace(attemptID protocol.AttemptID, candidates []movedF
 
 // adoptNextCandidate removes at least one candidate, or fails.
 func (a *adoption) adoptNextCandidate() error {
+	// Only a recovery loses the entry that committed a candidate. Any other candidate is dead, which is final.
+	if !a.hasUnconfirmedRecovery() {
+		return a.copyCandidate(a.candidates[0])
+	}
 	candidateCount := len(a.candidates)
 	for _, candidate := range a.candidates {
 		plan := a.planInPlace(candidate.id.AttemptID(), a.candidates)

@@ -26,7 +26,7 @@ type round struct {
 func (l *leader) scheduleRound(summary *stripeSummary, epoch uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if summary.degradedCount > 0 && l.isSearchDue() {
+	if l.isSearchDue(summary.degradedCount, summary.unreadableCount) {
 		summary.priorities[priorityAdoption] = true
 	}
 	l.nextRound = nil

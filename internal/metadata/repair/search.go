@@ -16,6 +16,9 @@ import (
 // A shard that was recovered from an old copy has lost the entries that moved fragments since. A moved fragment has
 // a new ID but its old checksum, which is seeded with its stripe and index. So a search collects the checksums of
 // the unavailable fragments, and joins them with every disk's list. See journal/majority-loss.md.
+//
+// A returned disk is the reverse case: it has the copies from before the moves. Outside a recovery, a search lists only
+// those disks, and only for unreadable stripes. See journal/disk-replacement.md.
 
 const (
 	// maxSearchedFragments and maxConcurrentSearches bound the memory of a server's searches.
@@ -45,14 +48,21 @@ func (r replica) hasUnconfirmedRecovery() bool {
 	return r.topology.Load().view.Group(r.shardID).HasUnconfirmedRecovery()
 }
 
-func (l *leader) isSearchDue() bool {
-	return l.hasUnconfirmedRecovery() && l.searchedEpoch.Load() < l.diskChangeEpoch.Load()
+// isSearchDue takes the shard's numbers of degraded and unreadable stripes.
+func (l *leader) isSearchDue(degradedCount, unreadableCount uint64) bool {
+	mayHaveNewerCopies := (degradedCount > 0) && l.hasUnconfirmedRecovery()
+	needsOlderCopies := (unreadableCount > 0) && l.topology.Load().hasReturnedDisk
+	return (mayHaveNewerCopies || needsOlderCopies) && l.hasUnsearchedDiskChange()
+}
+
+func (l *leader) hasUnsearchedDiskChange() bool {
+	return l.searchedEpoch.Load() < l.diskChangeEpoch.Load()
 }
 
 // adoptMovedFragments returns the number of stripes whose moved fragments it adopted.
 // Unless it fails, the next search waits for a change of the disks.
 func (l *leader) adoptMovedFragments(ctx context.Context, active *round) (stripeCount int, err error) {
-	if !l.isSearchDue() {
+	if !l.hasUnsearchedDiskChange() {
 		return 0, nil
 	}
 	err = l.searchSlots.Acquire(ctx, 1)
@@ -89,6 +99,9 @@ func (l *leader) adoptMovedFragments(ctx context.Context, active *round) (stripe
 }
 
 func (s *search) addMissingFragments(health stripeHealth) {
+	if health.isReadable() && !s.hasUnconfirmedRecovery() {
+		return
+	}
 	for fragmentIndex, checksum := range health.stripe.Checksums {
 		if (health.unavailable | health.unanswered).hasIndex(fragmentIndex) {
 			s.missingIDs[checksum] = health.stripe.FragmentID(fragmentIndex)
@@ -101,8 +114,10 @@ func (s *search) findAndAdopt(ctx context.Context) (stripeCount int, err error) 
 	s.found = map[protocol.AttemptID][]movedFragment{}
 	var listings errgroup.Group
 	listings.SetLimit(maxConcurrentChecks)
-	for diskID, health := range s.topology.Load().health {
-		if !health.isUnreachable {
+	topology := s.topology.Load()
+	for diskID, health := range topology.health {
+		mayHaveCopies := s.hasUnconfirmedRecovery() || topology.view.Disk(diskID).IsReturned
+		if mayHaveCopies && !health.isUnreachable {
 			listings.Go(func() error { return s.searchDisk(ctx, diskID) })
 		}
 	}
@@ -123,7 +138,10 @@ func (s *search) findAndAdopt(ctx context.Context) (stripeCount int, err error) 
 
 func (s *search) searchDisk(ctx context.Context, diskID uint32) error {
 	topology := s.topology.Load()
-	firstID := protocol.ComputeFirstFragmentID(topology.view.Group(s.shardID).GetRecovery().GetHorizonUnixMs())
+	var firstID protocol.FragmentID
+	if !topology.view.Disk(diskID).GetIsReturned() {
+		firstID = protocol.ComputeFirstFragmentID(topology.view.Group(s.shardID).GetRecovery().GetHorizonUnixMs())
+	}
 	for cursor := firstID[:]; len(cursor) > 0; {
 		page := &protocol.ListFragmentsResponse{}
 		pageCtx, cancel := context.WithTimeout(ctx, checkTimeout)

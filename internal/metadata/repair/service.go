@@ -163,7 +163,7 @@ func (s *Service) GetReport(shardID uint32) *protocol.RepairReport {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.report.IsSearching = l.report.DegradedStripeCount > 0 && l.isSearchDue()
+	l.report.IsSearching = l.isSearchDue(l.report.DegradedStripeCount, l.report.UnreadableStripeCount)
 	return l.report.CloneVT()
 }
 

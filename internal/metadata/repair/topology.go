@@ -35,6 +35,7 @@ type topology struct {
 	// hasUnhealthyDisk ignores removed disks, which no stripe references.
 	hasUnhealthyDisk bool
 	provisionalDisks diskSet
+	hasReturnedDisk  bool
 	// relabeledDisks belong to the nodes whose failure domain has changed. Every excess fragment's stripe has one.
 	relabeledDisks diskSet
 	// relabelEpoch is the latest change of a failure domain that stripes may not yet obey, or 0.
@@ -55,6 +56,7 @@ func newTopology(view *clustermap.View) *topology {
 		state := view.GetDiskState(disk)
 		health := diskHealth{state: state, isUnreachable: view.IsDiskUnreachable(disk)}
 		t.health[disk.Id] = health
+		t.hasReturnedDisk = t.hasReturnedDisk || disk.IsReturned
 		if disk.IsReplaced && state == protocol.State_STATE_LOST {
 			t.minPlacementEpoch = max(t.minPlacementEpoch, disk.Epoch)
 		}
