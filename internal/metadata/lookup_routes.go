@@ -144,8 +144,7 @@ func (s *Server) computeRoutes(rates *requestRates, isCongested bool) map[uint32
 		}
 		plan.shards = append(plan.shards, busy)
 	}
-	// A server of revision 0 forwards nothing.
-	if len(plan.shards) == 0 || plan.leaderRate <= minLeaderRate || view.Settings().Revision < protocol.Revision1 {
+	if len(plan.shards) == 0 || plan.leaderRate <= minLeaderRate {
 		return nil
 	}
 	plan.peerRates = map[uint32]float64{}

@@ -90,7 +90,7 @@ func (r *readSessions) sendSessions(
 	sessions []readsession.Session, shardIDs []uint32, localName string, send func(string, rpc.Request),
 ) {
 	view := r.getView()
-	if !r.hasTable.Load() || view.Settings().Revision == protocol.Revision0 {
+	if !r.hasTable.Load() {
 		return
 	}
 	sender := sessionSender{

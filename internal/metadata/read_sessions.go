@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"cmp"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,9 +75,6 @@ func (r *readSessions) newSession(readerID uint64, name objectName, object *prot
 
 func (r *readSessions) updateSession(session readsession.Session, rule readsession.Rule) error {
 	stored, result := r.getTable().Update(session, rule)
-	if result == readsession.Refused && !isEveryOpenRecorded(r.getView()) {
-		stored, result = r.getTable().Update(session, openRule)
-	}
 	if result == readsession.Refused {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"this reader opened version %d, and the key now has version %d with other content; "+
@@ -89,16 +85,6 @@ func (r *readSessions) updateSession(session readsession.Session, rule readsessi
 		r.queueSession(stored)
 	}
 	return nil
-}
-
-// isEveryOpenRecorded is false during the upgrade from revision 0. A reader may then have
-// reopened a key through a gateway or a leader that records no sessions.
-func isEveryOpenRecorded(view *clustermap.View) bool {
-	hasOldGateway := slices.ContainsFunc(view.Nodes(), func(node *protocol.Node) bool {
-		return node.Role == protocol.Role_ROLE_GATEWAY && node.State == protocol.State_STATE_ACTIVE &&
-			node.Revision == protocol.Revision0
-	})
-	return view.Settings().Revision >= protocol.Revision1 && !hasOldGateway
 }
 
 // checkLookup records a lookup that found object, or refuses it.

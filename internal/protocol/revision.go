@@ -3,9 +3,9 @@ package protocol
 // A revision names a set of behaviours that all metadata servers must share: what log entries do, and
 // which messages replicas exchange. A server keeps to Settings.revision, which the control group raises
 // once every metadata server supports the next one, so a cluster can be upgraded one node at a time.
-// Clients, gateways and storage servers of an earlier release work at every revision.
+// Clients, gateways and storage servers of the previous release work at every revision.
 const (
-	// Revision0 is the behaviour of v0.1.0.
+	// Revision0 is the behaviour of v0.1.0. This release replays and migrates its data, but does not run beside it.
 	Revision0 uint32 = iota
 	// Revision1 is the behaviour of v0.2.0.
 	Revision1

@@ -42,6 +42,7 @@ func newDigestPass(store *segment.Store) digestPass {
 
 func (p *digestPass) compareNextPage(ctx context.Context, r *round) error {
 	if r.settings.Revision < protocol.Revision1 {
+		// The shards have no index by disk until their data is migrated.
 		return nil
 	}
 	if !time.Now().Before(p.nextPageAt) {

@@ -141,8 +141,7 @@ func isCountCurrent(shard *protocol.GroupStatus, unreachableDisksHash uint64) bo
 	if shard.LeaderNodeId == 0 || report.GetIsCountIncomplete() {
 		return false
 	}
-	// A leader of revision 0 sends no hash, and must not block the check between the steps of an upgrade.
-	return report.GetUnreachableDisksHash() == 0 || report.UnreachableDisksHash == unreachableDisksHash
+	return report.GetUnreachableDisksHash() == unreachableDisksHash
 }
 
 func isOnline(report *protocol.DiskReport) bool { return report != nil && !report.IsOffline }

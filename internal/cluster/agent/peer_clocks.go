@@ -129,7 +129,7 @@ func findAgreedSample(samples []*clockSample, minCount int) *clockSample {
 	return nil
 }
 
-// readPeerClock returns nil unless peer itself sends its time promptly. v0.1.0 sends none.
+// readPeerClock returns nil unless peer itself sends its time promptly.
 // Another server may have taken over the address, and must not vote twice.
 func (a *Agent) readPeerClock(ctx context.Context, peer *protocol.Node) *clockSample {
 	router := a.options.Router

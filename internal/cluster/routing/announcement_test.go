@@ -15,10 +15,8 @@ func (c *fakeCluster) announceLeader(nodeID uint32) {
 	c.servers[nodeID].Announce(&protocol.Announcement{LedGroupIds: []uint32{0, protocol.MaxShardCount + 7}})
 }
 
-// newRouterAtRevision1 returns a router that expects announcements.
-func (c *fakeCluster) newRouterAtRevision1() *Router {
-	settings := &protocol.Settings{Epoch: 2, Revision: protocol.Revision1}
-	c.publish(&protocol.ClusterMap{Epoch: 2, BaseEpoch: 1, Settings: settings}, 1, 2, 3)
+// newFullyConnectedRouter returns a router that receives the announcements of every server.
+func (c *fakeCluster) newFullyConnectedRouter() *Router {
 	router := c.newConnectedRouter()
 	// The map polls connect the router to every server.
 	time.Sleep(3 * time.Minute)
@@ -28,7 +26,7 @@ func (c *fakeCluster) newRouterAtRevision1() *Router {
 func TestCallsWaitForAnnouncementInsteadOfPolling(t *testing.T) {
 	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(uint32)) {
 		const outageTime = 2 * time.Second
-		router := cluster.newRouterAtRevision1()
+		router := cluster.newFullyConnectedRouter()
 		failNode(1)
 		time.AfterFunc(outageTime, func() {
 			cluster.leaderID.Store(3)
@@ -46,7 +44,7 @@ func TestCallsWaitForAnnouncementInsteadOfPolling(t *testing.T) {
 func TestAnnouncementEndsTheRetryDelay(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		const outageTime = 10 * time.Millisecond
-		router := cluster.newRouterAtRevision1()
+		router := cluster.newFullyConnectedRouter()
 		cluster.leaderID.Store(0)
 		time.AfterFunc(outageTime, func() {
 			cluster.leaderID.Store(1)
@@ -61,7 +59,7 @@ func TestAnnouncementEndsTheRetryDelay(t *testing.T) {
 
 func TestCallFindsLeaderDespiteWrongAndMissingAnnouncements(t *testing.T) {
 	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(uint32)) {
-		router := cluster.newRouterAtRevision1()
+		router := cluster.newFullyConnectedRouter()
 		failNode(1)
 		cluster.announceLeader(2)
 		time.AfterFunc(electionTime, func() { cluster.leaderID.Store(3) })
@@ -78,7 +76,7 @@ func TestGracefulHandoverDuplicatesNoRequest(t *testing.T) {
 			cluster.announceLeader(2)
 			return async.Sleep(ctx, handoverGracePeriod/2)
 		}
-		router := cluster.newRouterAtRevision1()
+		router := cluster.newFullyConnectedRouter()
 		for _, expectedNodeID := range []uint32{1, 2} {
 			nodeID, err := propose(router, time.Minute)
 			require.NoError(t, err)

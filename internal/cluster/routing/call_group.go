@@ -171,11 +171,7 @@ func (c *groupCall) hasOneReplica() bool {
 
 // expectsAnnouncement reports whether the group has no usable leader, and each replica would announce its election.
 func (c *groupCall) expectsAnnouncement() bool {
-	view := c.router.View()
-	if (view == nil) || (view.Settings().GetRevision() < protocol.Revision1) {
-		return false
-	}
-	return c.router.getUsableLeader(c.cache) == ""
+	return (c.router.View() != nil) && (c.router.getUsableLeader(c.cache) == "")
 }
 
 // recordFailure updates the leader cache and the backoff, and reports whether err ends the call.

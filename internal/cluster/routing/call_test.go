@@ -21,9 +21,12 @@ const electionTime = 500 * time.Millisecond
 func TestCallsFollowElectionWithoutRetryStorm(t *testing.T) {
 	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(uint32)) {
 		const callCount = 200
-		router := cluster.newConnectedRouter()
+		router := cluster.newFullyConnectedRouter()
 		failNode(1)
-		time.AfterFunc(electionTime, func() { cluster.leaderID.Store(3) })
+		time.AfterFunc(electionTime, func() {
+			cluster.leaderID.Store(3)
+			cluster.announceLeader(3)
+		})
 		startTime := time.Now()
 		var callers sync.WaitGroup
 		for range callCount {

@@ -15,7 +15,7 @@ func (r *Router) routeFirstLookup(cache *leaderCache) *protocol.LookupRoute {
 	cache.hasRoutedLookup.Store(true)
 	view := r.View()
 	leaderAddress := r.getUsableLeader(cache)
-	if (leaderAddress == "") || r.pool.IsConnected(leaderAddress) || (view.Settings().GetRevision() < protocol.Revision1) {
+	if (leaderAddress == "") || r.pool.IsConnected(leaderAddress) {
 		return nil
 	}
 	seeds := r.options.MetadataAddresses

@@ -91,7 +91,7 @@ func (d *draft) pruneRevokedKeys() {
 			revocationEpochs = append(revocationEpochs, key.Epoch)
 		}
 	}
-	if (len(revocationEpochs) < maxRevokedKeyCount) || (d.Settings.Revision == protocol.Revision0) {
+	if len(revocationEpochs) < maxRevokedKeyCount {
 		return
 	}
 	slices.Sort(revocationEpochs)

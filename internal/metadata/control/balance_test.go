@@ -134,6 +134,7 @@ func (m *raftModel) runUntilStable() int {
 func (m *raftModel) emptyNode(nodeID uint32) {
 	node := m.Node(nodeID).CloneVT()
 	node.StoreId++
+	node.Revision = protocol.LatestRevision
 	m.register(node)
 	delete(m.silences, nodeID)
 }

@@ -99,10 +99,10 @@ func (d *draft) addBucket(bucket *protocol.Bucket) error {
 	return nil
 }
 
-// findPredecessor returns the latest record of a bucket name, or nil. From Revision1 on, that may be a pruned one.
+// findPredecessor returns the latest record of a bucket name, or nil. That may be a pruned one.
 func (d *draft) findPredecessor(name string) (*protocol.Bucket, error) {
 	latest := findLatestBucket(d.Buckets, name)
-	if (latest != nil) || (d.Settings.Revision == protocol.Revision0) {
+	if latest != nil {
 		return latest, nil
 	}
 	// A tombstone that this draft has pruned is not archived yet.
@@ -118,7 +118,7 @@ func (d *draft) limitKnownEpoch(knownEpoch uint64) uint64 {
 }
 
 func (d *draft) createBucket(request *protocol.CreateBucketRequest, nowUnixMs int64) error {
-	if err := protocol.ValidateBucketName(request.Name); err != nil {
+	if err := cmp.Or(protocol.ValidateBucketName(request.Name), checkMigrated(d.Settings)); err != nil {
 		return err
 	}
 	if len(request.RequestId) == 0 || len(request.RequestId) > maxRequestIDBytes {
@@ -163,7 +163,7 @@ func (d *draft) createBucket(request *protocol.CreateBucketRequest, nowUnixMs in
 
 // canReuseID reports whether a new bucket takes the ID of its name's tombstone, which may be nil.
 func (d *draft) canReuseID(tombstone *protocol.Bucket) bool {
-	return (tombstone != nil) && !tombstone.IsIdRetired && (d.Settings.Revision >= protocol.Revision1)
+	return (tombstone != nil) && !tombstone.IsIdRetired
 }
 
 // reconcileRecoveredBuckets allows for recovered shards that are older or newer than the draft.

@@ -33,24 +33,18 @@ func isDeletionInProgress(bucket *protocol.Bucket) bool {
 	return bucket.IsSealing || bucket.IsUnsealing
 }
 
-// wasRefusedAfter reports whether a deletion of a bucket that still exists was refused after epoch.
-func wasRefusedAfter(settings *protocol.Settings, bucket *protocol.Bucket, epoch uint64) bool {
-	if settings.Revision == protocol.Revision0 {
-		// A leader of v0.1.0 sets no refusal_epoch.
-		return !isDeletionInProgress(bucket) && (bucket.SealGeneration > 0) && (bucket.Epoch > epoch)
-	}
-	return bucket.RefusalEpoch > epoch
-}
-
 // beginDeletion starts sealing a bucket, unless a deletion is in progress, or succeeded or was refused after
 // knownEpoch. It returns the bucket's seal generation.
 func (d *draft) beginDeletion(bucketID uint32, knownEpoch uint64) (uint64, error) {
+	if err := checkMigrated(d.Settings); err != nil {
+		return 0, err
+	}
 	bucket := findBucket(d.Buckets, bucketID)
 	if bucket == nil {
 		return 0, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "bucket ID %d does not exist", bucketID)
 	}
 	wasDeleted := bucket.IsDeleted || (bucket.DeletionEpoch > knownEpoch)
-	if !wasDeleted && !isDeletionInProgress(bucket) && !wasRefusedAfter(d.Settings, bucket, knownEpoch) {
+	if !wasDeleted && !isDeletionInProgress(bucket) && (bucket.RefusalEpoch <= knownEpoch) {
 		bucket.IsSealing = true
 		bucket.SealGeneration++
 	}
@@ -72,7 +66,6 @@ func (d *draft) advanceDeletion(bucketID uint32, generation uint64, result round
 	case bucket.IsSealing:
 		bucket.IsSealing = false
 		bucket.SealGeneration++
-		bucket.IsUnsealing = d.Settings.Revision == protocol.Revision0
 		if result == roundRefused {
 			bucket.RefusalEpoch = d.Epoch
 		}
@@ -102,7 +95,7 @@ func (s *Service) deleteBucket(ctx context.Context, call *rpc.Call, request *pro
 		switch bucket := view.Bucket(request.BucketId); {
 		case view.IsBucketDeleted(request.BucketId) || (bucket.DeletionEpoch > knownEpoch):
 			return &protocol.MapChange{Epoch: view.Epoch()}, nil
-		case wasRefusedAfter(view.Settings(), bucket, knownEpoch):
+		case bucket.RefusalEpoch > knownEpoch:
 			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_EMPTY, "bucket %q is not empty", bucket.Name)
 		case !bucket.IsUnsealing && (!bucket.IsSealing || (bucket.SealGeneration > generation)):
 			return nil, protocol.Errorf(protocol.Code_UNAVAILABLE,
@@ -130,7 +123,7 @@ func (s *Service) runDeletions() {
 			return
 		}
 		view, _, err := s.getLeaderView()
-		if err != nil {
+		if (err != nil) || (checkMigrated(view.Settings()) != nil) {
 			continue
 		}
 		for _, bucket := range view.Buckets() {
@@ -158,7 +151,7 @@ func (s *Service) runDeletionStep(bucket *protocol.Bucket, settings *protocol.Se
 	case err == nil:
 	case protocol.GetCode(err) == protocol.Code_BUCKET_NOT_EMPTY:
 		result = roundRefused
-	case (settings.Revision == protocol.Revision0) || (s.ctx.Err() != nil):
+	case s.ctx.Err() != nil:
 		return err
 	default:
 		// Giving up voids the seals, so the shards that did answer do not wait for the others.
@@ -183,13 +176,11 @@ func (s *Service) runRound(bucket *protocol.Bucket, settings *protocol.Settings)
 	}
 	seal := &protocol.SealBucket{Generation: bucket.SealGeneration}
 	command.Operation = &protocol.Command_SealBucket{SealBucket: seal}
-	if settings.Revision >= protocol.Revision1 {
-		// A seal delays requests, so none is sent unless every shard is reachable and holds no object.
-		probe := command.CloneVT()
-		probe.GetSealBucket().IsProbe = true
-		if err := s.proposeToAllShards(ctx, settings.ShardCount, probe); err != nil {
-			return err
-		}
+	// A seal delays requests, so none is sent unless every shard is reachable and holds no object.
+	probe := command.CloneVT()
+	probe.GetSealBucket().IsProbe = true
+	if err := s.proposeToAllShards(ctx, settings.ShardCount, probe); err != nil {
+		return err
 	}
 	return s.proposeToAllShards(ctx, settings.ShardCount, command)
 }

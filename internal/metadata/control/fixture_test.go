@@ -2,8 +2,10 @@ package control
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
@@ -26,7 +28,10 @@ func newTestSettings(shardCount uint32) *protocol.Settings {
 
 func newMetadataNode(number int, rack string) *protocol.Node {
 	name := fmt.Sprintf("metadata-%02d", number)
-	return &protocol.Node{Name: name, Role: protocol.Role_ROLE_METADATA, Address: name + ":1", Rack: rack, StoreId: rand.Uint64()}
+	return &protocol.Node{
+		Name: name, Role: protocol.Role_ROLE_METADATA, Address: name + ":1", Rack: rack, StoreId: rand.Uint64(),
+		Revision: protocol.LatestRevision,
+	}
 }
 
 func newStorageNode(number int) *protocol.Node {
@@ -47,6 +52,11 @@ func newTestGenesis(settings *protocol.Settings, racks ...string) *protocol.Clus
 	return NewGenesis(settings, nodes, &protocol.AccessKey{Id: testAdminKeyID, Secret: testSecret})
 }
 
+// emptyRows is a control group's state without archived buckets.
+type emptyRows struct{ pebble.Reader }
+
+func (emptyRows) Get([]byte) ([]byte, io.Closer, error) { return nil, nil, pebble.ErrNotFound }
+
 // mapFixture commits drafts without Raft.
 type mapFixture struct {
 	t require.TestingT
@@ -60,6 +70,7 @@ func newMapFixture(t require.TestingT) *mapFixture {
 // commit also checks that a refused change leaves the draft unchanged.
 func (f *mapFixture) commit(apply func(*draft) error) error {
 	d := newDraft(f.Delta(0))
+	d.rows = emptyRows{}
 	err := apply(d)
 	delta := d.computeDelta()
 	if err != nil {

@@ -55,9 +55,8 @@ func (d *draft) needsStripeScan(node, listed *protocol.Node) bool {
 
 // checkRelabeling refuses a change of labels while the shards cannot fence earlier placements. The server retries.
 func (d *draft) checkRelabeling(node, listed *protocol.Node) error {
-	if d.Settings.Revision < protocol.Revision1 && d.needsStripeScan(node, listed) {
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-			"node %q can change its machine or rack only once every metadata server is upgraded", node.Name)
+	if d.needsStripeScan(node, listed) {
+		return checkMigrated(d.Settings)
 	}
 	return nil
 }

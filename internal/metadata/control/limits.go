@@ -21,8 +21,6 @@ const (
 	MaxAccessBytes = 3 << 19
 	// MaxMapBytes bounds the encoded map, so that it fits in one RPC reply together with a status.
 	MaxMapBytes = 16 << 20
-	// maxMapBytesAtRevision0 fits the largest reply that v0.1.0 accepts.
-	maxMapBytesAtRevision0 = 3 << 20
 
 	maxLabelBytes = 255
 	maxPathBytes  = 1024
@@ -61,12 +59,8 @@ func (d *draft) checkAccessCapacity(addedKey *protocol.AccessKey) error {
 }
 
 func (d *draft) checkMapSize(addedBytes int) error {
-	limit := MaxMapBytes
-	if d.Settings.Revision == protocol.Revision0 {
-		limit = maxMapBytesAtRevision0
-	}
-	if d.SizeVT()+addedBytes > limit {
-		return newLimitError(limit, "bytes")
+	if d.SizeVT()+addedBytes > MaxMapBytes {
+		return newLimitError(MaxMapBytes, "bytes")
 	}
 	return nil
 }

@@ -40,9 +40,6 @@ func (d *draft) setMaintenance(request *protocol.SetMaintenanceRequest, now time
 }
 
 func (d *draft) checkMaintenance(request *protocol.SetMaintenanceRequest) error {
-	if d.Settings.Revision == protocol.Revision0 {
-		return newUpgradeRequiredError("maintenance")
-	}
 	if request.DurationMs > uint64(MaxMaintenanceDuration.Milliseconds()) {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 			"a maintenance is limited to %s; start it again to extend it", MaxMaintenanceDuration)
@@ -69,9 +66,4 @@ func (d *draft) expireMaintenance(now time.Time) {
 			node.MaintenanceEndUnixMs = 0
 		}
 	}
-}
-
-func newUpgradeRequiredError(feature string) error {
-	return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-		"%s requires v0.2.0 on every metadata server", feature)
 }

@@ -110,10 +110,8 @@ func (o *observer) observe(view *clustermap.View, term uint64) *observation {
 		observed.diskOutages[disk.Id] = min(now.Sub(o.diskUsableAt[disk.Id]), graceAge)
 	}
 	observed.indexReports(view)
-	if view.Settings().GetRevision() >= protocol.Revision1 {
-		observed.load = o.load.observeLoad(view.Settings().ShardCount, now)
-		observed.slowNodeIDs = o.slowness.observeSlowNodes(view.Nodes(), observed, now)
-	}
+	observed.load = o.load.observeLoad(view.Settings().GetShardCount(), now)
+	observed.slowNodeIDs = o.slowness.observeSlowNodes(view.Nodes(), observed, now)
 	return observed
 }
 

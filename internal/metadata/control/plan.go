@@ -33,9 +33,8 @@ type observation struct {
 	clockSkewsMs map[uint32]int64
 	// isSpaceUpdateDue admits the space updates that are not urgent, so that they share an epoch.
 	isSpaceUpdateDue bool
-	// load and slowNodeIDs are empty at revision 0, whose control leaders would not maintain their fields.
-	load        loadObservation
-	slowNodeIDs map[uint32]bool
+	load             loadObservation
+	slowNodeIDs      map[uint32]bool
 }
 
 type nodeObservation struct {

@@ -178,9 +178,7 @@ func (d *draft) updateDisks(node *protocol.Node, listedDisks []*protocol.Disk) {
 		if !isStillOpen {
 			disk.OpenCount++
 		}
-		if d.Settings.Revision >= protocol.Revision1 {
-			disk.Class = listed.Class
-		}
+		disk.Class = listed.Class
 		if disk.State == stateLost && !disk.IsOffline {
 			disk.State = stateActive
 			disk.IsReplaced = false

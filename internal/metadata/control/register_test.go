@@ -93,6 +93,7 @@ func TestRegistrationUpdatesAddress(t *testing.T) {
 
 func TestNewFailureDomainNeedsACheckOnlyWithData(t *testing.T) {
 	f := newMapFixture(t)
+	f.setRevision(protocol.Revision0)
 	node := newStorageNode(1)
 	nodeID := f.register(node).NodeId
 	node.Rack = "rack-1"
@@ -100,7 +101,7 @@ func TestNewFailureDomainNeedsACheckOnlyWithData(t *testing.T) {
 	require.False(t, f.Node(nodeID).IsRelabeling)
 	node.Machine = "other"
 	_, err := f.send(f.newRegistration(node, newDisk("/a", 11)))
-	require.ErrorContains(t, err, "every metadata server is upgraded")
+	require.ErrorContains(t, err, "not migrated yet")
 	require.NoError(t, f.commit(func(d *draft) error {
 		d.Settings.Revision = protocol.Revision1
 		return nil

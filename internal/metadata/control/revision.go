@@ -23,3 +23,13 @@ func (d *draft) checkRevision(node *protocol.Node) error {
 	}
 	return nil
 }
+
+// checkMigrated refuses a change that the shards cannot apply at Revision0. A cluster is at that revision only from
+// its first start on the data of v0.1.0 until every metadata server has sent a heartbeat.
+func checkMigrated(settings *protocol.Settings) error {
+	if settings.Revision == protocol.Revision0 {
+		return protocol.Errorf(protocol.Code_UNAVAILABLE,
+			"the data of v0.1.0 is not migrated yet; start every metadata server on this release, or remove it")
+	}
+	return nil
+}

@@ -8,23 +8,49 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+// setRevision makes the cluster one that an earlier release has created.
+func (f *mapFixture) setRevision(revision uint32) {
+	f.changeDraft(func(d *draft) {
+		d.Settings.Revision = revision
+		for _, node := range d.Nodes {
+			node.Revision = revision
+		}
+	})
+}
+
+func TestBucketChangesWaitForMigration(t *testing.T) {
+	f := newMapFixture(t)
+	bucket := f.createRunsBucket()
+	f.setRevision(protocol.Revision0)
+	err := f.createBucket(&protocol.CreateBucketRequest{Name: "other", RequestId: []byte{1}})
+	require.ErrorContains(t, err, "not migrated yet")
+	err = f.commit(func(d *draft) error {
+		_, err := d.beginDeletion(bucket.Id, f.Epoch())
+		return err
+	})
+	require.ErrorContains(t, err, "not migrated yet")
+}
+
 func TestRevisionRisesOnlyAfterEveryMetadataServerSupportsIt(t *testing.T) {
 	f := newMapFixture(t)
 	f.addStorageNodes(1)
+	f.setRevision(protocol.Revision1)
 	for nodeID := uint32(1); nodeID <= 3; nodeID++ {
-		require.Equal(t, protocol.Revision0, f.Settings().Revision)
+		require.Equal(t, protocol.Revision1, f.Settings().Revision)
 		observed := newObservation()
-		observed.nodes[nodeID] = nodeObservation{heartbeat: &protocol.HeartbeatRequest{Revision: protocol.Revision1}}
+		observed.nodes[nodeID] = nodeObservation{heartbeat: &protocol.HeartbeatRequest{Revision: protocol.Revision2}}
 		f.plan(observed)
 	}
-	require.Equal(t, protocol.Revision1, f.Settings().Revision)
+	require.Equal(t, protocol.Revision2, f.Settings().Revision)
 
-	_, err := f.send(f.newRegistration(newMetadataNode(4, "")))
-	require.ErrorContains(t, err, "supports revision 0, but the cluster is at revision 1")
+	olderNode := newMetadataNode(4, "")
+	olderNode.Revision = protocol.Revision1
+	_, err := f.send(f.newRegistration(olderNode))
+	require.ErrorContains(t, err, "supports revision 1, but the cluster is at revision 2")
 
 	settings := f.Settings().CloneVT()
-	settings.Revision = protocol.Revision0
+	settings.Revision = protocol.Revision1
 	settings.RepairDelayMs++
 	require.NoError(t, f.commit(func(d *draft) error { return d.updateSettings(settings) }))
-	require.Equal(t, protocol.Revision1, f.Settings().Revision)
+	require.Equal(t, protocol.Revision2, f.Settings().Revision)
 }

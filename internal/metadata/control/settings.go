@@ -24,9 +24,6 @@ func (d *draft) updateSettings(settings *protocol.Settings) error {
 			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "%s was fixed at %d when the cluster was created, so it cannot become %d", fixed.name, fixed.current, fixed.updated)
 		}
 	}
-	if updated.IsRebalancingPaused && (current.Revision == protocol.Revision0) {
-		return newUpgradeRequiredError("pausing the rebalancing")
-	}
 	updated.Epoch = current.Epoch
 	updated.Revision = current.Revision
 	if updated.EqualVT(current) {

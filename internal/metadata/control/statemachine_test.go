@@ -31,6 +31,7 @@ func TestStateMachineAppliesDeltaOnlyAtItsBaseEpoch(t *testing.T) {
 
 	newEntry := func(bucketName string) []byte {
 		d := newDraft(machine.View().Delta(0))
+		d.rows = emptyRows{}
 		require.NoError(t, d.createBucket(&protocol.CreateBucketRequest{Name: bucketName, RequestId: []byte{1}}, 1))
 		require.NoError(t, d.createKey(&protocol.AccessKey{Id: bucketName, Secret: testSecret}, 1))
 		_, err := d.registerNode(&protocol.RegisterNodeRequest{Node: newStorageNode(int(d.Epoch)), Disks: []*protocol.Disk{newDisk("/a", d.Epoch)}, StartId: 1})

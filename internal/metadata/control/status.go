@@ -76,7 +76,7 @@ func buildStatus(view *clustermap.View, observed *observation) *protocol.Cluster
 			IsDown:         node.IsDown || node.Role == protocol.Role_ROLE_METADATA && state.heartbeat == nil,
 
 			RecommendedSysctls: state.heartbeat.GetRecommendedSysctls(),
-			Version:            getVersion(state.heartbeat),
+			Version:            state.heartbeat.GetVersion(),
 			MetadataSpace:      state.heartbeat.GetMetadataSpace(),
 		})
 	}
@@ -90,14 +90,6 @@ func buildStatus(view *clustermap.View, observed *observation) *protocol.Cluster
 		})
 	}
 	return status
-}
-
-// getVersion returns the version of the heartbeat's sender, or "" for a nil heartbeat.
-func getVersion(heartbeat *protocol.HeartbeatRequest) string {
-	if (heartbeat != nil) && (heartbeat.Revision == protocol.Revision0) {
-		return "v0.1.0"
-	}
-	return heartbeat.GetVersion()
 }
 
 // isFullyReplicated requires evidence for each replica: its server answers with the expected store, and the group's

@@ -53,7 +53,10 @@ func (s *testServer) start() {
 	logger, host := slog.New(slog.DiscardHandler), s.network.Host(s.name)
 	router := routing.New(routing.Options{ClusterID: "test", MetadataAddresses: addresses, Credential: rpc.Credential{KeyID: protocol.NodeKeyID, Secret: "secret"}, Network: host})
 	rpcServer := rpc.NewServer(rpc.ServerOptions{ClusterID: "test", GetSecrets: router.GetSecrets, Logger: logger})
-	nodeAgent, err := agent.Open(agent.Options{FS: s.fileSystem, Directory: "/data", ClusterID: "test", Router: router, Server: rpcServer, Logger: logger})
+	nodeAgent, err := agent.Open(agent.Options{
+		FS: s.fileSystem, Directory: "/data", ClusterID: "test", NodeName: s.name,
+		Router: router, Server: rpcServer, Logger: logger,
+	})
 	require.NoError(s.t, err)
 	settings := config.NewDevSettings().ToProto()
 	settings.ShardCount = 1

@@ -108,18 +108,8 @@ func (m *Member) queryWitness(ctx context.Context, view *clustermap.View, node *
 		m.options.Router.Install(response.Changes)
 	}
 	answer := witnessAnswer{storeID: peer.GetNode().GetStoreId(), witnessedCount: response.Count}
-	return answer, isAnswerFrom(view, node, response.NodeName)
-}
-
-// isAnswerFrom reports whether node itself answered at its address, so that no witness is counted twice.
-// A witness of revision 0 gives no name, and counts only if no other node has its address.
-func isAnswerFrom(view *clustermap.View, node *protocol.Node, answeringName string) bool {
-	if answeringName != "" {
-		return answeringName == node.Name
-	}
-	return !slices.ContainsFunc(listWitnesses(view, node), func(other *protocol.Node) bool {
-		return other.Address == node.Address
-	})
+	// Another node may have taken over the address, and must not be counted twice.
+	return answer, response.NodeName == node.Name
 }
 
 // listWitnesses returns the other nodes that keep sync counts.

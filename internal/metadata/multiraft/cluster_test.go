@@ -46,8 +46,6 @@ type testCluster struct {
 	deliveries sync.WaitGroup
 	sentBytes  atomic.Int64
 
-	isComparisonDisabled atomic.Bool
-
 	mutex sync.Mutex
 	// acknowledged maps each group's positions to the data that was acknowledged there.
 	acknowledged map[uint32]map[uint64]string
@@ -172,9 +170,8 @@ func (c *testCluster) openHost(nodeID uint32) (*Host, error) {
 	sizes.SegmentBytes, sizes.MaxLogBytes = 8<<10, 64<<10
 	return Open(Options{
 		FS: fileSystem, Directory: "data/raft", ClusterID: "test", Transport: testTransport{c, nodeID}, NewStateMachine: newSequenceMachine, Sizes: sizes,
-		GetRoundTripTime:      func() time.Duration { return 2 * networkDelay },
-		AllowsFollowerLag:     func(groupID uint32) bool { return groupID%2 == 1 },
-		AllowsStateComparison: func() bool { return !c.isComparisonDisabled.Load() },
+		GetRoundTripTime:  func() time.Duration { return 2 * networkDelay },
+		AllowsFollowerLag: func(groupID uint32) bool { return groupID%2 == 1 },
 	})
 }
 

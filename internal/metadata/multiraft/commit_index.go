@@ -60,7 +60,7 @@ func isElectionMessage(messageType raftpb.MessageType) bool {
 }
 
 // attachCommitPosition stores the index and term of the last dispatched entry in Commit and RejectHint.
-// Raft uses neither field of an election message, so a replica of v0.1.0 ignores them.
+// Raft uses neither field of an election message.
 func (g *group) attachCommitPosition(message *raftpb.Message) {
 	term, _ := g.log.Term(g.dispatchedIndex) // The log is never truncated beyond dispatchedIndex.
 	message.Commit = new(g.dispatchedIndex)

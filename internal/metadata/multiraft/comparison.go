@@ -155,7 +155,7 @@ func (g *group) getDivergence(members *configuration) Divergence {
 // proposeComparison appends a comparison entry to a led group if one is due. The groups take turns.
 func (l *eventLoop) proposeComparison(g *group) {
 	isDue := (l.tickCount+int64(g.GroupID))%comparisonIntervalTicks == 0
-	if !isDue || len(g.configuration.replicaIDs) == 1 || !l.host.options.AllowsStateComparison() {
+	if !isDue || len(g.configuration.replicaIDs) == 1 {
 		return
 	}
 	result := g.comparison.result.Load()

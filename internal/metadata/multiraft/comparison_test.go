@@ -92,15 +92,11 @@ func TestComparisonContinuesAfterRestarts(t *testing.T) {
 	})
 }
 
-func TestComparisonEntriesWaitForPermission(t *testing.T) {
+func TestLeaderAppendsOneComparisonEntryPerInterval(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startComparedCluster(t, 1)
-		c.isComparisonDisabled.Store(true)
 		appliedIndex := &c.getHost(1).getGroup(0).appliedIndex
 		initialIndex := appliedIndex.Load()
-		time.Sleep(2 * comparisonInterval)
-		require.Equal(t, initialIndex, appliedIndex.Load())
-		c.isComparisonDisabled.Store(false)
 		time.Sleep(2 * comparisonInterval)
 		require.Equal(t, initialIndex+2, appliedIndex.Load())
 	})

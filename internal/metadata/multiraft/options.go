@@ -105,9 +105,6 @@ type Options struct {
 	// AllowsFollowerLag, if set, selects the groups whose state only the leader reads. Their
 	// followers apply entries in runs, up to 500 ms after the leader instead of 100 ms.
 	AllowsFollowerLag func(groupID uint32) bool
-	// AllowsStateComparison, if set, reports whether every replica can apply comparison entries, which v0.1.0
-	// cannot. Leaders append them only then. It must not block.
-	AllowsStateComparison func() bool
 	// GetRoundTripTime, if set, returns that of the nearest peer, or 0. It sets the size of batches, and must not block.
 	GetRoundTripTime func() time.Duration
 	Logger           *slog.Logger
@@ -122,9 +119,6 @@ func (o *Options) setDefaults() {
 	o.Sizes.SegmentBytes = cmp.Or(o.Sizes.SegmentBytes, 4<<20)
 	o.Sizes.MaxLogBytes = cmp.Or(o.Sizes.MaxLogBytes, 1<<30)
 	o.Sizes.ComparedRangeBytes = cmp.Or(o.Sizes.ComparedRangeBytes, 1<<20)
-	if o.AllowsStateComparison == nil {
-		o.AllowsStateComparison = func() bool { return false }
-	}
 	if o.AllowsFollowerLag == nil {
 		o.AllowsFollowerLag = func(uint32) bool { return false }
 	}

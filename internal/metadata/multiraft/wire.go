@@ -32,9 +32,9 @@ const (
 	flagRefusesLeadership
 	// flagSharesGroup: the sender needs heartbeats from the receiver.
 	flagSharesGroup
-	// flagIsCatchingUp: the sender would stall a group that it began to lead now. v0.1.0 ignores it.
+	// flagIsCatchingUp: the sender would stall a group that it began to lead now.
 	flagIsCatchingUp
-	// flagIsFull: only the reserve is left of the sender's disk. v0.1.0 ignores it.
+	// flagIsFull: only the reserve is left of the sender's disk.
 	flagIsFull
 )
 

@@ -14,10 +14,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// Audit rates apply to a whole metadata server.
 const (
-	promptAuditFragmentsPerSecond     = 50_000
-	continuousAuditFragmentsPerSecond = 5_000
+	// promptAuditFragmentsPerSecond applies to a whole metadata server.
+	promptAuditFragmentsPerSecond = 50_000
 	// maxDirectRepairs is the most damaged stripes in a batch that do not justify a round.
 	maxDirectRepairs = 8
 )
@@ -27,11 +26,11 @@ const (
 // Its digests cover the rest.
 type reopening struct {
 	openCount uint64
-	// firstUnixMs is the issue time from which the audits check the fragments of a disk that sends digests.
+	// firstUnixMs is the issue time from which the audits check the disk's fragments.
 	firstUnixMs int64
 	// dueAt is the time of the next audit, and finalAt that of the last.
 	dueAt, finalAt time.Time
-	// isAudited means that the last audit has ended. The log cannot record that before Revision1.
+	// isAudited means that the last audit has ended. It stays set until the log has recorded that.
 	isAudited bool
 }
 
@@ -90,9 +89,6 @@ func (l *leader) auditReopenings(reopenings map[uint32]*reopening) error {
 		}
 		disks[diskID] = true
 		firstUnixMs = min(firstUnixMs, reopened.firstUnixMs)
-		if !topology.sendsDigests(diskID) {
-			firstUnixMs = 0
-		}
 	}
 	err := l.auditDisks(disks, firstUnixMs, l.promptAuditLimiter)
 	if err != nil {
@@ -113,26 +109,6 @@ func (l *leader) auditReopenings(reopenings map[uint32]*reopening) error {
 		return nil
 	}
 	return l.recordAudits(l.ctx, record)
-}
-
-// sendsDigests is false while the disk's server or a metadata server runs v0.1.0.
-func (t *topology) sendsDigests(diskID uint32) bool {
-	return min(t.view.Settings().Revision, t.view.NodeByDisk(diskID).GetRevision()) >= protocol.Revision1
-}
-
-// runContinuousAudit checks every fragment of the disks that send no digests.
-func (s *Service) runContinuousAudit() {
-	limiter := rate.NewLimiter(continuousAuditFragmentsPerSecond, maxPageFragments)
-	s.runCycles("audit", func(l *leader) error {
-		topology := s.topology.Load()
-		disks := diskSet{}
-		for diskID, health := range topology.health {
-			if !health.isUnreachable && !topology.sendsDigests(diskID) {
-				disks[diskID] = true
-			}
-		}
-		return l.auditDisks(disks, 0, limiter)
-	})
 }
 
 // runCycles calls visit for each led shard in turn, and pauses for repair_delay before each cycle.

@@ -32,9 +32,6 @@ func (l *leader) runIndexer() {
 	for delay := async.AddJitter(interval, 0, 100); async.Sleep(l.ctx, delay) == nil; {
 		settings := l.topology.Load().view.Settings()
 		delay = settings.StageTimeout() / 2
-		if settings.Revision < protocol.Revision1 {
-			continue
-		}
 		err := l.indexAttempts(l.computeIssueTime(settings.ComputeIndexAge()))
 		if err != nil {
 			l.logFailure(l.ctx, "index", err)

@@ -91,7 +91,7 @@ func Start(options Options) *Service {
 	rpc.Handle(options.Server, protocol.Method_COMPARE_DIGESTS, rpc.AccessNode, s.handleCompareDigests)
 	loops := []func(){
 		s.runSupervisor, s.runReports, s.runIndexCompactor,
-		s.runContinuousAudit, s.runRebalancer, s.runDemoter,
+		s.runRebalancer, s.runDemoter,
 	}
 	for _, run := range loops {
 		s.workers.Go(run)

@@ -265,9 +265,9 @@ func TestRemovedReplicaAnswersPending(t *testing.T) {
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	r := newReplica(t)
-	r.shard.state.FormatVersion = 3
+	r.shard.state.FormatVersion = 4
 	r.applyTick(0)
-	require.ErrorContains(t, r.shard.Load(r.db), "format version is 3, expected 1 to 2")
+	require.ErrorContains(t, r.shard.Load(r.db), "format version is 4, expected 1 to 3")
 }
 
 func TestRevisionNeverDecreases(t *testing.T) {
@@ -282,14 +282,14 @@ func TestRevisionNeverDecreases(t *testing.T) {
 func TestUnknownCommandRevisionStopsTheReplica(t *testing.T) {
 	r := newReplica(t)
 	command := r.newPut("key")
-	r.revision = 2
+	r.revision = 3
 	entry := r.encodeCommand(command)
 	// A leader refuses to propose it, so only a newer release can put it in the log.
-	require.ErrorContains(t, ValidateCommand(command), "revision 2")
+	require.ErrorContains(t, ValidateCommand(command), "revision 3")
 	batch := r.db.NewIndexedBatch()
 	defer batch.Close()
 	_, err := r.shard.Apply(batch, 1000, entry)
-	require.ErrorContains(t, err, "revision 2")
+	require.ErrorContains(t, err, "revision 3")
 }
 
 // FuzzApply applies an arbitrary entry to a shard with an object and an open upload.
