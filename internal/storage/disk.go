@@ -108,7 +108,7 @@ func (d *disk) runUntilFailure(ctx context.Context) (failure, closeErr error) {
 func (d *disk) runProbes(ctx context.Context) {
 	var previousSyncCount uint64
 	for async.Sleep(ctx, probeInterval) == nil {
-		err := d.store.CheckDirectory()
+		err := d.store.CheckFiles()
 		if err != nil {
 			return
 		}

@@ -51,6 +51,8 @@ type DataFile interface {
 	Truncate(size int64) error
 	// GetSize returns the size, holes included.
 	GetSize() (int64, error)
+	// GetID returns the identity of the open file, without a system call.
+	GetID() FileID
 	// ListExtents returns the ranges between the holes, in order. It reads no data.
 	ListExtents() ([]Extent, error)
 }

@@ -185,26 +185,28 @@ func (f *memoryFile) GetSize() (int64, error) {
 	return f.node.size, nil
 }
 
+func (f *memoryFile) GetID() FileID { return FileID{memoryInode: f.node} }
+
 func (f *memoryFile) Stat() (vfs.FileInfo, error) {
 	size, err := f.GetSize()
-	return memoryFileInfo{name: path.Base(f.name), size: size, isDirectory: f.node.isDirectory()}, err
+	return memoryFileInfo{name: path.Base(f.name), size: size, node: f.node}, err
 }
 
 type memoryFileInfo struct {
-	name        string
-	size        int64
-	isDirectory bool
+	name string
+	size int64
+	node *inode
 }
 
 func (i memoryFileInfo) Name() string         { return i.name }
 func (i memoryFileInfo) Size() int64          { return i.size }
-func (i memoryFileInfo) IsDir() bool          { return i.isDirectory }
+func (i memoryFileInfo) IsDir() bool          { return i.node.isDirectory() }
 func (memoryFileInfo) ModTime() time.Time     { return time.Time{} }
-func (memoryFileInfo) Sys() any               { return nil }
+func (i memoryFileInfo) Sys() any             { return i.node }
 func (memoryFileInfo) DeviceID() vfs.DeviceID { return vfs.DeviceID{} }
 
 func (i memoryFileInfo) Mode() fs.FileMode {
-	if i.isDirectory {
+	if i.IsDir() {
 		return fs.ModeDir | 0o700
 	}
 	return 0o600

@@ -31,6 +31,7 @@ func (osFS) OpenDataFile(name string) (DataFile, error) { return openOSFile(name
 type osFile struct {
 	*os.File
 	descriptor int
+	id         FileID
 	// cachedReadFlags is 0 on tmpfs, which has no device to wait for and rejects RWF_NOWAIT.
 	cachedReadFlags uintptr
 }
@@ -44,7 +45,11 @@ func openOSFile(name string, flags int) (DataFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := &osFile{File: file, descriptor: int(file.Fd()), cachedReadFlags: unix.RWF_NOWAIT}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	opened := &osFile{File: file, descriptor: int(file.Fd()), id: GetFileID(info), cachedReadFlags: unix.RWF_NOWAIT}
 	var status unix.Statfs_t
 	if unix.Fstatfs(opened.descriptor, &status) == nil && status.Type == unix.TMPFS_MAGIC {
 		opened.cachedReadFlags = 0
@@ -79,6 +84,8 @@ func (f *osFile) queryCache(offset, length int64) (isCached, isKnown bool) {
 		uintptr(unsafe.Pointer(&queried)), uintptr(unsafe.Pointer(&status)), 0, 0, 0)
 	return int64(status.Cache)*int64(os.Getpagesize()) >= length, errno == 0
 }
+
+func (f *osFile) GetID() FileID { return f.id }
 
 func (f *osFile) GetDescriptor() int { return f.descriptor }
 

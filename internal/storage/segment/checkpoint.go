@@ -133,11 +133,8 @@ func (x *index) beginCheckpoint() checkpoint {
 // writeCheckpoint makes a checkpoint durable.
 func (x *index) writeCheckpoint(frozen checkpoint) error {
 	store := x.database.store
-	// Pebble's file names do not identify the store, so it would overwrite those of another disk at the same path.
-	err := store.CheckDirectory()
-	if err != nil {
-		return err
-	}
+	store.checkDirectory()
+	var err error
 	frozen.unconfirmed, err = x.omitRedundantDeletions(frozen.unconfirmed)
 	if err == nil && store.isIndexExternal() {
 		err = x.database.mutateStore(func() error {

@@ -30,7 +30,7 @@ type committer struct {
 	timing   commitTiming
 
 	// file is the segment of position, or nil before the first commit to it.
-	file filesystem.DataFile
+	file *appendFile
 	// position is 0 while the committer has no open segment.
 	position Position
 	// summaryRecords holds the encoded records of the open segment.
@@ -102,7 +102,10 @@ func (c *committer) admit(request *writeRequest) (mustWait bool, err error) {
 	if int(existing.size) != len(request.Data) || existing.seed != request.ChecksumSeed || !bytes.Equal(existing.table, request.ChecksumTable) {
 		return false, protocol.Errorf(protocol.Code_ALREADY_EXISTS, "fragment %s exists with other content", request.ID)
 	}
-	return mustWait, nil
+	if mustWait {
+		return true, nil
+	}
+	return false, c.store.checkSegment(existing.segmentID)
 }
 
 // appendFragments makes the admitted fragments durable, and then visible.
@@ -131,6 +134,10 @@ func (c *committer) appendFragments() error {
 	if err := c.writeDurably(offset); err != nil {
 		return err
 	}
+	err := c.file.checkReachable(offset + size)
+	if err != nil {
+		return err
+	}
 	c.changes = c.changes[:0]
 	for i, written := range c.records {
 		moved := c.appended[i].moved
@@ -152,7 +159,7 @@ func (c *committer) writeDurably(offset int64) error {
 	c.store.activeSyncCount.Add(1)
 	defer c.store.activeSyncCount.Add(-1)
 	startTime := time.Now()
-	err := c.file.WriteVectorAt(c.vector, offset)
+	err := c.file.appendVector(c.vector, offset)
 	c.timing.writeDuration = time.Since(startTime)
 	isFull := filesystem.IsFull(err)
 	if err == nil {

@@ -90,7 +90,7 @@ type deleteLog struct {
 	// numbers lists the files that no checkpoint has taken over. file is the last of them, or nil.
 	numbers    []uint32
 	lastNumber uint32
-	file       filesystem.DataFile
+	file       *appendFile
 	size       int64
 	// unwritten holds encoded tombstones. It outlives a flush only on a failure.
 	unwritten []byte
@@ -111,7 +111,7 @@ func (l *deleteLog) flush() error {
 		l.lastNumber++
 		l.file, l.size, l.numbers = file, 0, append(l.numbers, l.lastNumber)
 	}
-	if err := l.file.WriteVectorAt([][]byte{l.unwritten}, l.size); err != nil {
+	if err := l.file.appendVector([][]byte{l.unwritten}, l.size); err != nil {
 		return err
 	}
 	if err := l.file.SyncData(); err != nil {
@@ -119,7 +119,7 @@ func (l *deleteLog) flush() error {
 	}
 	l.size += int64(len(l.unwritten))
 	l.unwritten = nil
-	return nil
+	return l.file.checkReachable(l.size)
 }
 
 func (l *deleteLog) close() {

@@ -74,10 +74,16 @@ func (s *Store) joinPath(elements ...string) string {
 
 // openDirectory locks the directory and reads its identity, formatting it first if it is new.
 func (s *Store) openDirectory() error {
-	fileSystem := s.options.FS
-	if err := filesystem.CreateDirectory(fileSystem, s.options.Directory); err != nil {
+	err := filesystem.CreateDirectory(s.options.FS, s.options.Directory)
+	if err != nil {
 		return err
 	}
+	s.directory, err = filesystem.PinDirectory(s.options.FS, s.options.Directory)
+	if err != nil {
+		return err
+	}
+	s.options.FS = s.directory
+	fileSystem := s.options.FS
 	lock, err := fileSystem.Lock(s.joinPath(lockName))
 	if err != nil {
 		return fmt.Errorf("the directory cannot be locked; another process may be using it: %w", err)
@@ -214,18 +220,20 @@ func (s *Store) listFiles(directory string) ([]uint32, error) {
 }
 
 // createFile durably creates a segment or a delete log.
-func (s *Store) createFile(directory string, number uint32) (filesystem.DataFile, error) {
-	file, err := s.options.FS.CreateDataFile(s.getFilePath(directory, number))
+func (s *Store) createFile(directory string, number uint32) (*appendFile, error) {
+	path := s.getFilePath(directory, number)
+	file, err := s.options.FS.CreateDataFile(path)
 	if err != nil {
 		return nil, err
 	}
-	if err := filesystem.SyncDirectory(s.options.FS, s.joinPath(directory)); err != nil {
+	err = filesystem.SyncDirectory(s.options.FS, s.joinPath(directory))
+	if err != nil {
 		return nil, errors.Join(s.fail(err), file.Close())
 	}
-	err = s.CheckDirectory()
-	if err != nil {
+	s.checkDirectory()
+	if s.Err() != nil {
 		// The file may be in the directory of another store, which would then refuse to open.
-		return nil, errors.Join(err, file.Close(), s.options.FS.Remove(s.getFilePath(directory, number)))
+		return nil, errors.Join(s.Err(), file.Close(), s.directory.FS.Remove(path))
 	}
-	return file, nil
+	return &appendFile{DataFile: file, store: s, path: path}, nil
 }

@@ -173,6 +173,7 @@ func TestCopyOfAStoreDoesNotShareItsExternalIndex(t *testing.T) {
 				require.NoError(t, original.Close())
 			}
 			options := original.options
+			options.FS = memory
 			options.Directory = "/copy"
 			_, err := vfs.Clone(memory, memory, testDirectory, options.Directory)
 			require.NoError(t, err)

@@ -24,16 +24,6 @@ func ReadStoreID(fileSystem filesystem.FS, directory string) (uint64, error) {
 	return parsed.StoreID, err
 }
 
-// CheckDirectory fails the store if its path no longer names it, and returns Err. It normally needs no device I/O.
-func (s *Store) CheckDirectory() error {
-	storeID, err := ReadStoreID(s.options.FS, s.options.Directory)
-	isOtherStore := (storeID != 0) && (storeID != s.ID())
-	if isOtherStore || errors.Is(err, fs.ErrNotExist) {
-		s.cancel(errors.New("the directory has been unmounted, emptied or replaced"))
-	}
-	return s.Err()
-}
-
 // ProbeDevice overwrites and syncs one page, so that an idle disk meets the faults of a busy one.
 // An I/O error fails the store.
 func (s *Store) ProbeDevice() {

@@ -49,3 +49,21 @@ func TestCheckpointDoesNotChangeAnotherStoresIndex(t *testing.T) {
 		require.ErrorContains(t, store.Err(), "replaced")
 	})
 }
+
+func TestCompactionDoesNotChangeAnotherStoresIndex(t *testing.T) {
+	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		for _, fragment := range newFragments(3, 1000) {
+			writeEach(t, store, fragment)
+			time.Sleep(2 * checkpointDelay)
+		}
+		replaceDirectory(t, memory, newFragment(3, 1000))
+		memory.SetFaultHook(func(operation filesystem.Operation, path string) error {
+			if (operation == filesystem.OperationCreate) || (operation == filesystem.OperationRemove) {
+				t.Errorf("%s of %s in the other store's directory", operation, path)
+			}
+			return nil
+		})
+		_ = store.index.database.compact()
+		require.ErrorContains(t, store.Err(), "replaced")
+	})
+}

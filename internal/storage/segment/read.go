@@ -106,12 +106,18 @@ func (s *Store) readBlocks(id protocol.FragmentID, blocks BlockRange, shouldCach
 			data.Release()
 			continue
 		}
-		if isOutOfDescriptors(err) {
-			return entry{}, nil, s.classifyWriteError(err)
-		} else if err != nil {
-			return found, nil, protocol.Errorf(protocol.Code_CORRUPT, "fragment %s on disk %s is unreadable: %v", id, s.options.Directory, err)
+		if err == nil {
+			return found, data, nil
 		}
-		return found, data, nil
+		if isOutOfDescriptors(err) || isFileLost(err) {
+			return entry{}, nil, s.classifyWriteError(err)
+		}
+		offlineErr := s.checkSegment(found.segmentID)
+		if offlineErr != nil {
+			return entry{}, nil, offlineErr
+		}
+		return found, nil, protocol.Errorf(protocol.Code_CORRUPT,
+			"fragment %s on disk %s is unreadable: %v", id, s.options.Directory, err)
 	}
 }
 

@@ -3,7 +3,6 @@ package segment
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 )
@@ -59,10 +58,9 @@ func (m *maintainer) recoverStore() error {
 	m.activeSegmentID = max(lastSegmentID, lastDeletedSegmentID) + 1
 	x.state.IsRebuilding = false
 	x.apply(nil, newPosition(m.activeSegmentID, 0))
-	for segmentID, usage := range x.segments {
-		if _, exists := slices.BinarySearch(segmentIDs, segmentID); !exists && usage.fragmentCount > 0 {
-			return fmt.Errorf("%w: it has %d fragments in segment %d, which is missing", ErrIndexCorrupt, usage.fragmentCount, segmentID)
-		}
+	err = s.checkAllSegments()
+	if err != nil {
+		return err
 	}
 	for _, segmentID := range segmentIDs {
 		if x.isRemovable(segmentID) {

@@ -54,9 +54,11 @@ type Options struct {
 // Store is the fragment store of one disk. Its methods may be called
 // concurrently, also after Close. Their errors are *protocol.Error.
 type Store struct {
-	options    Options
-	identity   identity
-	lock       io.Closer
+	options  Options
+	identity identity
+	lock     io.Closer
+	// directory is options.FS once the directory exists.
+	directory  *filesystem.PinnedFS
 	index      *index
 	files      *fileCache
 	committers *committerPool
@@ -71,6 +73,8 @@ type Store struct {
 	readAheadMutex  sync.Mutex
 	activeSyncCount atomic.Int32
 	corruptIDs      corruptSet
+	// uncheckedSegmentIDs is the remainder of the current pass of CheckFiles.
+	uncheckedSegmentIDs []uint32
 
 	// ctx ends when the store fails or has closed, and isClosing when Close begins.
 	ctx       context.Context
@@ -181,6 +185,9 @@ func (s *Store) release() error {
 		if lock != nil {
 			err = errors.Join(err, lock.Close())
 		}
+	}
+	if s.directory != nil {
+		err = errors.Join(err, s.directory.Close())
 	}
 	return err
 }
