@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,15 +18,24 @@ const bucketRefreshTimeout = 2 * time.Second
 
 // BucketInfo describes a bucket.
 type BucketInfo struct {
-	Name        string
-	IsWriteOnce bool
-	CreatedAt   time.Time
+	Name                 string
+	IsWriteOnce          bool
+	IsRangeGuardDisabled bool
+	CreatedAt            time.Time
 }
 
-// BucketOptions are fixed when a bucket is created.
+// BucketOptions are the options of CreateBucket.
 type BucketOptions struct {
 	// IsWriteOnce makes a put fail with ErrPreconditionFailed if its key has ever held other bytes.
 	IsWriteOnce bool
+	// IsRangeGuardDisabled makes gateways serve every range from the current version, as Amazon S3 does.
+	// By default they refuse a range if the key was overwritten since the same reader opened it.
+	IsRangeGuardDisabled bool
+}
+
+// BucketUpdate holds the BucketOptions that can change. A nil field keeps its value.
+type BucketUpdate struct {
+	IsRangeGuardDisabled *bool
 }
 
 // CreateBucket creates a bucket, or fails with ErrBucketExists.
@@ -34,10 +44,37 @@ func (c *Client) CreateBucket(ctx context.Context, name string, options BucketOp
 	if err == nil {
 		err = c.changeBuckets(ctx, protocol.Method_CREATE_BUCKET, func(view *clustermap.View) (rpc.Message, error) {
 			requestID := c.NewWriteID()
-			return &protocol.CreateBucketRequest{Name: name, IsWriteOnce: options.IsWriteOnce, RequestId: requestID[:], KnownEpoch: view.Epoch()}, nil
+			request := &protocol.CreateBucketRequest{
+				Name: name, RequestId: requestID[:], KnownEpoch: view.Epoch(),
+				IsWriteOnce: options.IsWriteOnce, IsRangeGuardDisabled: options.IsRangeGuardDisabled,
+			}
+			if options.IsRangeGuardDisabled {
+				return request, checkRangeGuardSetting(view)
+			}
+			return request, nil
 		})
 	}
 	return wrapError("create bucket", name, "", err)
+}
+
+// UpdateBucket changes a bucket's settings. They reach the servers with the cluster map, normally within a second.
+func (c *Client) UpdateBucket(ctx context.Context, name string, update BucketUpdate) error {
+	err := c.changeBuckets(ctx, protocol.Method_UPDATE_BUCKET, func(view *clustermap.View) (rpc.Message, error) {
+		bucket, err := findBucket(view, name)
+		request := &protocol.UpdateBucketRequest{
+			BucketId: bucket.GetId(), KnownEpoch: view.Epoch(), IsRangeGuardDisabled: update.IsRangeGuardDisabled,
+		}
+		return request, cmp.Or(err, checkRangeGuardSetting(view))
+	})
+	return wrapError("update bucket", name, "", err)
+}
+
+// checkRangeGuardSetting fails if a server could ignore the setting.
+func checkRangeGuardSetting(view *clustermap.View) error {
+	if view.Settings().Revision < protocol.Revision2 {
+		return fmt.Errorf("%w: the range guard can be set once every metadata server runs v0.3.0", ErrUnavailable)
+	}
+	return nil
 }
 
 // DeleteBucket deletes a bucket, or fails with ErrBucketNotEmpty.
@@ -112,5 +149,10 @@ func (c *Client) ListBuckets(ctx context.Context) ([]BucketInfo, error) {
 }
 
 func newBucketInfo(bucket *protocol.Bucket) BucketInfo {
-	return BucketInfo{Name: bucket.Name, IsWriteOnce: bucket.IsWriteOnce, CreatedAt: convertTime(bucket.CreatedUnixMs)}
+	return BucketInfo{
+		Name:                 bucket.Name,
+		IsWriteOnce:          bucket.IsWriteOnce,
+		IsRangeGuardDisabled: bucket.IsRangeGuardDisabled,
+		CreatedAt:            convertTime(bucket.CreatedUnixMs),
+	}
 }

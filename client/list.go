@@ -69,16 +69,20 @@ func (c *Client) ListPage(ctx context.Context, bucket string, options ListOption
 				ErrInvalidArgument, len(options.Prefix), len(options.Delimiter), len(options.StartAfter), MaxKeyBytes)
 		}
 		limit, start := getPageSize(options.Limit), computeListStart(options)
+		access := readsession.GetAccess(ctx)
 		compareEntries := func(a, b *protocol.ListEntry) int { return cmp.Compare(a.Key, b.Key) }
 		entries, isTruncated, err := mergeShardPages(ctx, c, bucketID, limit, compareEntries, func(ctx context.Context, address string, shardIDs []uint32) (shardPage[*protocol.ListEntry], error) {
 			request := &protocol.ListObjectsRequest{
 				ShardIds: shardIDs, BucketId: bucketID, Prefix: options.Prefix, Start: start, Delimiter: options.Delimiter, Limit: uint32(limit),
-				ReaderId: readsession.GetAccess(ctx).ReaderID,
+				ReaderId: access.ReaderID, ReadStep: access.Step, UsesListedSizes: access.UsesListedSizes,
 			}
 			response := &protocol.ListObjectsResponse{}
 			_, err := c.router.Pool().Call(ctx, address, rpc.Request{Method: protocol.Method_LIST_OBJECTS, Message: request, Response: response})
 			return shardPage[*protocol.ListEntry]{response.Entries, response.IsTruncated, response.Redirects}, err
 		})
+		if err == nil {
+			err = c.reopenListedKeys(ctx, bucket, current, entries)
+		}
 		if err != nil {
 			return err
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -36,10 +35,7 @@ func (c *Client) lookUpKey(
 func (c *Client) lookUpInfo(
 	ctx context.Context, t target, request *protocol.LookupRequest, onProvisional func(message []byte),
 ) (ObjectInfo, lookupResult, error) {
-	access := readsession.GetAccess(ctx)
-	request.ReaderId = access.ReaderID
-	request.ReadStep = access.Step
-	response, err := c.admitAndLookUp(ctx, t, request, onProvisional)
+	response, err := c.lookUpInSession(ctx, t, request, onProvisional)
 	if err != nil {
 		return ObjectInfo{}, lookupResult{}, err
 	}

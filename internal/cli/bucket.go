@@ -8,20 +8,32 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 )
 
+const (
+	rangeGuardFlag  = "range-guard"
+	rangeGuardUsage = "refuse an S3 range request if the key was overwritten since its reader opened it; " +
+		"--range-guard=false serves it"
+)
+
 func (a *application) newBucketCommand() *cobra.Command {
 	var options client.BucketOptions
+	var hasRangeGuard bool
 	create := &cobra.Command{
 		Use:   "create NAME",
 		Short: "Create a bucket",
 		Args:  cobra.ExactArgs(1),
 		RunE: a.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+			options.IsRangeGuardDisabled = !hasRangeGuard
 			if err := store.CreateBucket(ctx, arguments[0], options); err != nil {
 				return err
 			}
-			return a.printResult(map[string]any{"name": arguments[0], "write_once": options.IsWriteOnce}, "created bucket %s", arguments[0])
+			result := map[string]any{
+				"name": arguments[0], "write_once": options.IsWriteOnce, "range_guard": hasRangeGuard,
+			}
+			return a.printResult(result, "created bucket %s", arguments[0])
 		}),
 	}
 	create.Flags().BoolVar(&options.IsWriteOnce, "write-once", false, "never let a key hold a second content, even after a delete")
+	create.Flags().BoolVar(&hasRangeGuard, rangeGuardFlag, true, rangeGuardUsage)
 	list := &cobra.Command{
 		Use:   "list",
 		Short: "List the buckets",
@@ -39,7 +51,28 @@ func (a *application) newBucketCommand() *cobra.Command {
 			return a.printResult(map[string]any{"name": arguments[0]}, "deleted bucket %s", arguments[0])
 		}),
 	}
-	return newParentCommand("bucket", "Create, list and delete buckets", create, list, remove)
+	update := a.newBucketUpdateCommand()
+	return newParentCommand("bucket", "Create, list, update and delete buckets", create, list, update, remove)
+}
+
+func (a *application) newBucketUpdateCommand() *cobra.Command {
+	var hasRangeGuard bool
+	command := &cobra.Command{
+		Use:   "update NAME --range-guard=true|false",
+		Short: "Change a bucket's settings",
+		Args:  cobra.ExactArgs(1),
+		RunE: a.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+			err := store.UpdateBucket(ctx, arguments[0], client.BucketUpdate{IsRangeGuardDisabled: new(!hasRangeGuard)})
+			if err != nil {
+				return err
+			}
+			result := map[string]any{"name": arguments[0], "range_guard": hasRangeGuard}
+			return a.printResult(result, "updated bucket %s", arguments[0])
+		}),
+	}
+	command.Flags().BoolVar(&hasRangeGuard, rangeGuardFlag, false, rangeGuardUsage)
+	_ = command.MarkFlagRequired(rangeGuardFlag) // It fails only for an undefined flag.
+	return command
 }
 
 func (a *application) listBuckets(ctx context.Context, store *client.Client, _ []string) error {
@@ -52,7 +85,13 @@ func (a *application) listBuckets(ctx context.Context, store *client.Client, _ [
 		if bucket.IsWriteOnce {
 			suffix = "  (write-once)"
 		}
-		result := map[string]any{"name": bucket.Name, "write_once": bucket.IsWriteOnce, "created_at": bucket.CreatedAt.UTC()}
+		if bucket.IsRangeGuardDisabled {
+			suffix += "  (no range guard)"
+		}
+		result := map[string]any{
+			"name": bucket.Name, "created_at": bucket.CreatedAt.UTC(),
+			"write_once": bucket.IsWriteOnce, "range_guard": !bucket.IsRangeGuardDisabled,
+		}
 		if err := a.printResult(result, "%s  %s%s", formatTime(bucket.CreatedAt), bucket.Name, suffix); err != nil {
 			return err
 		}

@@ -84,7 +84,7 @@ func (c *call) listPage(startAfter string, objectOwner *owner) (listing, error) 
 	if limit == 0 {
 		return result, c.requireBucket()
 	}
-	page, err := c.Client.ListPage(c.newOpenContext(), c.bucket, options)
+	page, err := c.Client.ListPage(c.newListContext(), c.bucket, options)
 	if err != nil {
 		return listing{}, err
 	}

@@ -14,7 +14,10 @@ import (
 
 // This file maps S3 requests to the readers and steps of package readsession. docs/s3.md states the rule.
 
-// newReadContext returns the context for a lookup or a listing with the given step.
+// minChunkBytes separates the ranges of a transfer manager from a program's own read of a file's header.
+const minChunkBytes = 256 << 10
+
+// newReadContext returns the context for a lookup with the given step.
 func (c *call) newReadContext(step protocol.ReadStep) context.Context {
 	readerID := c.computeReaderID(identifyTool(c.request.UserAgent()).name)
 	return readsession.WithAccess(c.ctx, readsession.Access{ReaderID: readerID, Step: step})
@@ -23,6 +26,21 @@ func (c *call) newReadContext(step protocol.ReadStep) context.Context {
 // newOpenContext returns the context for a request that shows the client the current version's attributes.
 func (c *call) newOpenContext() context.Context {
 	return c.newReadContext(protocol.ReadStep_READ_STEP_OPEN)
+}
+
+// newListContext returns the context for a listing.
+func (c *call) newListContext() context.Context {
+	reader := identifyTool(c.request.UserAgent())
+	access := readsession.Access{
+		ReaderID:        c.computeReaderID(reader.name),
+		Step:            protocol.ReadStep_READ_STEP_LIST,
+		UsesListedSizes: reader.rangeStep != protocol.ReadStep_READ_STEP_NONE,
+	}
+	if reader.rangeStep == protocol.ReadStep_READ_STEP_CONTINUE_OR_OPEN {
+		// Such a tool starts a transfer with either a HEAD or a listing.
+		access.Step = protocol.ReadStep_READ_STEP_OPEN
+	}
+	return readsession.WithAccess(c.ctx, access)
 }
 
 // newCommitContext lets a program read ranges of what it has written. It omits the tool's name: a tool opens
@@ -40,6 +58,10 @@ func (c *call) computeReaderID(toolName string) uint64 {
 	var readerID uint64
 	for _, field := range [...]string{c.authorization.AccessKey, c.getClientHost(), product, job, toolName} {
 		readerID = xxh3.HashStringSeed(field, readerID)
+	}
+	if c.authorization.IsPresigned {
+		// The access key is the signer's, who may give a new URL to anybody after each overwrite.
+		readerID = xxh3.HashStringSeed(c.request.URL.RawQuery, readerID)
 	}
 	return readerID | 1
 }
@@ -68,6 +90,9 @@ func (c *call) selectGetStep(requested *client.Range) protocol.ReadStep {
 	}
 	if step := identifyTool(c.request.UserAgent()).rangeStep; step != protocol.ReadStep_READ_STEP_NONE {
 		return step
+	}
+	if (requested != nil) && (requested.Length >= minChunkBytes) && hasUnguardedTransfers(c.request.UserAgent()) {
+		return protocol.ReadStep_READ_STEP_CONTINUE
 	}
 	// A client that does not know the size starts at offset 0 or with a suffix, whose Offset is 0 too.
 	if partNumber == "1" || (requested != nil && requested.Offset == 0) {

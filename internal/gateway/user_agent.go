@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -38,6 +39,15 @@ func findProduct(userAgent, prefix string) string {
 		}
 	}
 	return ""
+}
+
+// hasUnguardedTransfers reports a boto3 whose download_file sends a HEAD, then ranges in any order without If-Match.
+func hasUnguardedTransfers(userAgent string) bool {
+	const lastUnguardedMinorVersion = 38
+	version, isBoto3 := strings.CutPrefix(userAgent, "Boto3/1.")
+	minorText, _, _ := strings.Cut(version, ".")
+	minorVersion, err := strconv.Atoi(minorText)
+	return isBoto3 && (err == nil) && (minorVersion <= lastUnguardedMinorVersion)
 }
 
 // tool describes how a client reads an object. The zero value assumes nothing.

@@ -26,34 +26,45 @@ var (
 	openRule    = readsession.Rule{MayCreate: true, MayChangeContent: true}
 	rulesByStep = map[protocol.ReadStep]readsession.Rule{
 		protocol.ReadStep_READ_STEP_OPEN:             openRule,
+		protocol.ReadStep_READ_STEP_LIST:             openRule,
 		protocol.ReadStep_READ_STEP_CONTINUE:         {},
 		protocol.ReadStep_READ_STEP_CONTINUE_OR_OPEN: {MayCreate: true},
 	}
 )
 
-// errForwardedReopen makes the client repeat its lookup at the leader.
-var errForwardedReopen = protocol.Errorf(protocol.Code_UNAVAILABLE,
-	"a lookup with leader_node_id cannot change the content of a read session")
+// These errors make the client repeat its lookup: at the leader, and without defers_reopen.
+var (
+	errForwardedReopen = protocol.Errorf(protocol.Code_UNAVAILABLE,
+		"a lookup with leader_node_id cannot change the content of a read session")
+	errDeferredReopen = protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+		"a lookup with defers_reopen cannot change the content of a read session")
+)
 
 // readSessions holds the read sessions of the shards that the server hosts; see package readsession.
-// Its methods do not block, except runReplication.
+// Only the methods that copy sessions to other nodes block.
 type readSessions struct {
 	getView func() *clustermap.View
 	// getTable allocates the table and sets hasTable, so a cluster without S3 readers has none.
 	getTable func() *readsession.Table
 	hasTable atomic.Bool
 
-	// hasWork wakes runReplication.
-	hasWork chan struct{}
-	mutex   sync.Mutex
+	// These wake runSessionReplication.
+	hasChanges, hasNewLeader chan struct{}
+
+	mutex sync.Mutex
 	// changedSessions are yet to be sent to the other replicas. Guarded by mutex.
 	changedSessions []readsession.Session
-	// lostShardIDs are the shards that the server has stopped leading since the last round. Guarded by mutex.
-	lostShardIDs []uint32
+	// failedNodeIDs holds the nodes that may have missed a copy. Guarded by mutex.
+	failedNodeIDs map[uint32]bool
 }
 
 func newReadSessions(getView func() *clustermap.View, cacheBytes int64) *readSessions {
-	r := &readSessions{getView: getView, hasWork: make(chan struct{}, 1)}
+	r := &readSessions{
+		getView:       getView,
+		hasChanges:    make(chan struct{}, 1),
+		hasNewLeader:  make(chan struct{}, 1),
+		failedNodeIDs: map[uint32]bool{},
+	}
 	tableBytes := cmp.Or(cacheBytes, multiraft.DefaultBlockCacheBytes) / sessionCacheDivisor
 	r.getTable = sync.OnceValue(func() *readsession.Table {
 		r.hasTable.Store(true)
@@ -68,6 +79,7 @@ func (r *readSessions) newSession(readerID uint64, name objectName, object *prot
 		ID:            xxh3.HashStringSeed(name.key, readerID+uint64(name.bucketID)),
 		Version:       object.Version,
 		ContentHash:   xxh3.Hash(object.Checksum),
+		CRC64:         object.Crc64,
 		ExpirySeconds: r.getTable().GetSeconds() + uint32(readsession.IdleTimeout/time.Second),
 		ShardID:       uint16(protocol.ComputeShardID(name.bucketID, name.key, r.getView().Settings().ShardCount)),
 	}
@@ -81,42 +93,73 @@ func (r *readSessions) updateSession(session readsession.Session, rule readsessi
 				"restart the read with a HEAD request, or send If-Match", stored.Version, session.Version)
 	}
 	// A small get causes no message, unless another replica may hold the previous content.
-	if result == readsession.Reopened || (result == readsession.Changed && stored.IsHighPriority) {
+	if (result == readsession.Reopened) || ((result == readsession.Changed) && stored.IsHighPriority) {
 		r.queueSession(stored)
 	}
 	return nil
 }
 
+func (r *readSessions) isGuarded(bucketID uint32) bool {
+	return !r.getView().Bucket(bucketID).GetIsRangeGuardDisabled()
+}
+
 // checkLookup records a lookup that found object, or refuses it.
 func (r *readSessions) checkLookup(request *protocol.LookupRequest, object *protocol.Object) error {
 	rule, isKnown := rulesByStep[request.ReadStep]
-	if !isKnown {
+	if !isKnown || !r.isGuarded(request.BucketId) {
 		return nil
 	}
 	session := r.newSession(request.ReaderId, objectName{request.BucketId, request.Key}, object)
-	session.IsHighPriority = rule != openRule || object.Size > maxSmallObjectBytes
-	if rule == openRule && request.LeaderNodeId != 0 {
-		return r.openOnRoute(session)
+	session.IsHighPriority = (rule != openRule) || (object.Size > maxSmallObjectBytes)
+	session.FollowsListings = request.ReadStep == protocol.ReadStep_READ_STEP_LIST
+	if rule == openRule {
+		err := r.checkReopen(request, session)
+		if err != nil {
+			return err
+		}
 	}
 	return r.updateSession(session, rule)
 }
 
-// openOnRoute opens a session for a lookup that was sent to a forwarder, but never changes its content. The client may
-// have abandoned that request, opened an earlier version at the leader, and still be reading that version.
-func (r *readSessions) openOnRoute(session readsession.Session) error {
-	err := r.updateSession(session, readsession.Rule{MayCreate: true})
-	if err != nil {
+// checkReopen refuses a change of content by a request that may be late. Its client may have abandoned it,
+// opened an earlier version with another request, and still be reading that version.
+func (r *readSessions) checkReopen(request *protocol.LookupRequest, session readsession.Session) error {
+	stored := r.getTable().FindSession(session.ID)
+	switch {
+	case stored.HasSameContent(session):
+		return nil
+	case request.DefersReopen && stored.IsHighPriority:
+		return errDeferredReopen
+	case request.LeaderNodeId != 0:
 		return errForwardedReopen
 	}
 	return nil
 }
 
-// recordListing opens the listed keys, since a tool that takes sizes from a listing sends no HEAD.
+// recordListing starts sessions of large objects, since a tool that takes sizes from a listing sends no HEAD.
+// It only marks the entries that need a reopen, because the client discards those beyond its merged page.
 func (r *readSessions) recordListing(request *protocol.ListObjectsRequest, entries []*protocol.ListEntry) {
+	if !r.isGuarded(request.BucketId) {
+		return
+	}
 	for _, entry := range entries {
-		if entry.Object != nil {
-			session := r.newSession(request.ReaderId, objectName{request.BucketId, entry.Key}, entry.Object)
-			r.reopenSession(session, entry.Object.Size > maxSmallObjectBytes)
+		if entry.Object == nil {
+			continue
+		}
+		session := r.newSession(request.ReaderId, objectName{request.BucketId, entry.Key}, entry.Object)
+		session.FollowsListings = true
+		isLarge := entry.Object.Size > maxSmallObjectBytes
+		stored := r.getTable().FindSession(session.ID)
+		switch {
+		case request.ReadStep == protocol.ReadStep_READ_STEP_NONE:
+			r.reopenSession(session, isLarge)
+		case !stored.HasSameContent(session):
+			entry.NeedsReopen = stored.FollowsListings || (request.ReadStep == protocol.ReadStep_READ_STEP_OPEN)
+		case isLarge:
+			if !request.UsesListedSizes {
+				session.Version = 0
+			}
+			r.getTable().Update(session, readsession.Rule{MayCreate: true})
 		}
 	}
 }

@@ -190,7 +190,7 @@ func (s *Server) run() error {
 		s.workers.Go(s.runLookupWorker)
 	}
 	s.workers.Go(s.runMaintenance)
-	s.workers.Go(func() { s.readSessions.runReplication(s.ctx, s.options.Router.Pool(), s.options.Node.Name) })
+	s.workers.Go(s.runSessionReplication)
 	s.startLookupForwarding()
 	s.registerHandlers()
 	s.workers.Go(func() { s.announcer.runAnnouncements(s.ctx, s.options.Server) })

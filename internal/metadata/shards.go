@@ -95,9 +95,7 @@ func (s *Server) handleLeaderChange(groupID uint32, isLeader bool) {
 	if state := s.getShardState(groupID); state.isLeader() != isLeader {
 		state.leadershipChangeCount.Add(1)
 		state.waiters.wakeAll()
-		if !isLeader {
-			s.readSessions.queueShard(groupID)
-		}
+		s.readSessions.reportLeaderChange()
 	}
 }
 

@@ -1125,9 +1125,11 @@ type Bucket struct {
 	// The epoch at which a deletion was last refused because the bucket was not empty.
 	RefusalEpoch uint64 `protobuf:"varint,12,opt,name=refusal_epoch,json=refusalEpoch,proto3" json:"refusal_epoch,omitempty"`
 	// A tombstone whose seal a recovered shard lacked. That shard may hold its objects, so the name gets a new ID.
-	IsIdRetired   bool `protobuf:"varint,13,opt,name=is_id_retired,json=isIdRetired,proto3" json:"is_id_retired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsIdRetired bool `protobuf:"varint,13,opt,name=is_id_retired,json=isIdRetired,proto3" json:"is_id_retired,omitempty"`
+	// Shards keep no read sessions of the bucket. Needs Revision2.
+	IsRangeGuardDisabled bool `protobuf:"varint,14,opt,name=is_range_guard_disabled,json=isRangeGuardDisabled,proto3" json:"is_range_guard_disabled,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -1247,6 +1249,13 @@ func (x *Bucket) GetRefusalEpoch() uint64 {
 func (x *Bucket) GetIsIdRetired() bool {
 	if x != nil {
 		return x.IsIdRetired
+	}
+	return false
+}
+
+func (x *Bucket) GetIsRangeGuardDisabled() bool {
+	if x != nil {
+		return x.IsRangeGuardDisabled
 	}
 	return false
 }
@@ -1616,7 +1625,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x03 \x01(\bR\tisLeaving\"\xa7\x03\n" +
+	"is_leaving\x18\x03 \x01(\bR\tisLeaving\"\xde\x03\n" +
 	"\x06Bucket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -1634,7 +1643,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	" \x01(\fR\trequestId\x12%\n" +
 	"\x0edeletion_epoch\x18\v \x01(\x04R\rdeletionEpoch\x12#\n" +
 	"\rrefusal_epoch\x18\f \x01(\x04R\frefusalEpoch\x12\"\n" +
-	"\ris_id_retired\x18\r \x01(\bR\visIdRetired\"\xe7\x01\n" +
+	"\ris_id_retired\x18\r \x01(\bR\visIdRetired\x125\n" +
+	"\x17is_range_guard_disabled\x18\x0e \x01(\bR\x14isRangeGuardDisabled\"\xe7\x01\n" +
 	"\tAccessKey\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +

@@ -266,6 +266,7 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.DeletionEpoch = m.DeletionEpoch
 	r.RefusalEpoch = m.RefusalEpoch
 	r.IsIdRetired = m.IsIdRetired
+	r.IsRangeGuardDisabled = m.IsRangeGuardDisabled
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -842,6 +843,9 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 		return false
 	}
 	if this.IsIdRetired != that.IsIdRetired {
+		return false
+	}
+	if this.IsRangeGuardDisabled != that.IsRangeGuardDisabled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1784,6 +1788,16 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRangeGuardDisabled {
+		i--
+		if m.IsRangeGuardDisabled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.IsIdRetired {
 		i--
 		if m.IsIdRetired {
@@ -2495,6 +2509,9 @@ func (m *Bucket) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefusalEpoch))
 	}
 	if m.IsIdRetired {
+		n += 2
+	}
+	if m.IsRangeGuardDisabled {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4958,6 +4975,26 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsIdRetired = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRangeGuardDisabled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRangeGuardDisabled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

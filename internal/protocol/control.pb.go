@@ -932,9 +932,10 @@ type CreateBucketRequest struct {
 	RequestId   []byte                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Optional: the epoch of a map read after the caller's operation began. A bucket
 	// of this name that was deleted later counts as existing, which stops a delayed duplicate.
-	KnownEpoch    uint64 `protobuf:"varint,4,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KnownEpoch           uint64 `protobuf:"varint,4,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	IsRangeGuardDisabled bool   `protobuf:"varint,5,opt,name=is_range_guard_disabled,json=isRangeGuardDisabled,proto3" json:"is_range_guard_disabled,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CreateBucketRequest) Reset() {
@@ -995,6 +996,75 @@ func (x *CreateBucketRequest) GetKnownEpoch() uint64 {
 	return 0
 }
 
+func (x *CreateBucketRequest) GetIsRangeGuardDisabled() bool {
+	if x != nil {
+		return x.IsRangeGuardDisabled
+	}
+	return false
+}
+
+// UpdateBucketRequest changes the settings that are present.
+type UpdateBucketRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BucketId uint32                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	// A bucket that has changed after this epoch is not changed again, which stops a delayed duplicate.
+	KnownEpoch           uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	IsRangeGuardDisabled *bool  `protobuf:"varint,3,opt,name=is_range_guard_disabled,json=isRangeGuardDisabled,proto3,oneof" json:"is_range_guard_disabled,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *UpdateBucketRequest) Reset() {
+	*x = UpdateBucketRequest{}
+	mi := &file_control_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateBucketRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateBucketRequest) ProtoMessage() {}
+
+func (x *UpdateBucketRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateBucketRequest.ProtoReflect.Descriptor instead.
+func (*UpdateBucketRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *UpdateBucketRequest) GetBucketId() uint32 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *UpdateBucketRequest) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
+func (x *UpdateBucketRequest) GetIsRangeGuardDisabled() bool {
+	if x != nil && x.IsRangeGuardDisabled != nil {
+		return *x.IsRangeGuardDisabled
+	}
+	return false
+}
+
 type DeleteBucketRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BucketId uint32                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
@@ -1006,7 +1076,7 @@ type DeleteBucketRequest struct {
 
 func (x *DeleteBucketRequest) Reset() {
 	*x = DeleteBucketRequest{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1088,7 @@ func (x *DeleteBucketRequest) String() string {
 func (*DeleteBucketRequest) ProtoMessage() {}
 
 func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1101,7 @@ func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucketRequest.ProtoReflect.Descriptor instead.
 func (*DeleteBucketRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteBucketRequest) GetBucketId() uint32 {
@@ -1060,7 +1130,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1142,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1155,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CreateKeyRequest) GetKey() *AccessKey {
@@ -1111,7 +1181,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1193,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1206,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RevokeKeyRequest) GetId() string {
@@ -1155,7 +1225,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1237,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1250,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -1199,7 +1269,7 @@ type DrainDiskRequest struct {
 
 func (x *DrainDiskRequest) Reset() {
 	*x = DrainDiskRequest{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1281,7 @@ func (x *DrainDiskRequest) String() string {
 func (*DrainDiskRequest) ProtoMessage() {}
 
 func (x *DrainDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1294,7 @@ func (x *DrainDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainDiskRequest.ProtoReflect.Descriptor instead.
 func (*DrainDiskRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainDiskRequest) GetDiskId() uint32 {
@@ -1247,7 +1317,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1329,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1342,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetMaintenanceRequest) GetNodeIds() []uint32 {
@@ -1306,7 +1376,7 @@ type ConfirmRecoveryRequest struct {
 
 func (x *ConfirmRecoveryRequest) Reset() {
 	*x = ConfirmRecoveryRequest{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1388,7 @@ func (x *ConfirmRecoveryRequest) String() string {
 func (*ConfirmRecoveryRequest) ProtoMessage() {}
 
 func (x *ConfirmRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1401,7 @@ func (x *ConfirmRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConfirmRecoveryRequest) GetKnownEpoch() uint64 {
@@ -1352,7 +1422,7 @@ type ForgetMountRequest struct {
 
 func (x *ForgetMountRequest) Reset() {
 	*x = ForgetMountRequest{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1434,7 @@ func (x *ForgetMountRequest) String() string {
 func (*ForgetMountRequest) ProtoMessage() {}
 
 func (x *ForgetMountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1447,7 @@ func (x *ForgetMountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetMountRequest.ProtoReflect.Descriptor instead.
 func (*ForgetMountRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ForgetMountRequest) GetNodeName() string {
@@ -1405,7 +1475,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1487,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1500,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -1456,7 +1526,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1538,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1551,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClusterStatus) GetMap() *ClusterMap {
@@ -1539,7 +1609,7 @@ type ActivitySample struct {
 
 func (x *ActivitySample) Reset() {
 	*x = ActivitySample{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1621,7 @@ func (x *ActivitySample) String() string {
 func (*ActivitySample) ProtoMessage() {}
 
 func (x *ActivitySample) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1634,7 @@ func (x *ActivitySample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivitySample.ProtoReflect.Descriptor instead.
 func (*ActivitySample) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ActivitySample) GetUnixMs() int64 {
@@ -1659,7 +1729,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1741,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1754,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeStatus) GetNodeId() uint32 {
@@ -1770,7 +1840,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1852,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1865,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GroupStatus) GetGroupId() uint32 {
@@ -1837,7 +1907,7 @@ type GetWitnessRequest struct {
 
 func (x *GetWitnessRequest) Reset() {
 	*x = GetWitnessRequest{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1919,7 @@ func (x *GetWitnessRequest) String() string {
 func (*GetWitnessRequest) ProtoMessage() {}
 
 func (x *GetWitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1932,7 @@ func (x *GetWitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWitnessRequest.ProtoReflect.Descriptor instead.
 func (*GetWitnessRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetWitnessRequest) GetStoreId() uint64 {
@@ -1894,7 +1964,7 @@ type GetWitnessResponse struct {
 
 func (x *GetWitnessResponse) Reset() {
 	*x = GetWitnessResponse{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1976,7 @@ func (x *GetWitnessResponse) String() string {
 func (*GetWitnessResponse) ProtoMessage() {}
 
 func (x *GetWitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +1989,7 @@ func (x *GetWitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWitnessResponse.ProtoReflect.Descriptor instead.
 func (*GetWitnessResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetWitnessResponse) GetCount() uint64 {
@@ -2035,14 +2105,21 @@ const file_control_proto_rawDesc = "" +
 	"\fcommit_count\x18\x01 \x01(\x04R\vcommitCount\x12!\n" +
 	"\flookup_count\x18\x02 \x01(\x04R\vlookupCount\x122\n" +
 	"\x15commit_latency_counts\x18\x03 \x03(\x04R\x13commitLatencyCounts\x122\n" +
-	"\x15lookup_latency_counts\x18\x04 \x03(\x04R\x13lookupLatencyCounts\"\x8d\x01\n" +
+	"\x15lookup_latency_counts\x18\x04 \x03(\x04R\x13lookupLatencyCounts\"\xc4\x01\n" +
 	"\x13CreateBucketRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\ris_write_once\x18\x02 \x01(\bR\visWriteOnce\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12\x1f\n" +
 	"\vknown_epoch\x18\x04 \x01(\x04R\n" +
-	"knownEpoch\"S\n" +
+	"knownEpoch\x125\n" +
+	"\x17is_range_guard_disabled\x18\x05 \x01(\bR\x14isRangeGuardDisabled\"\xab\x01\n" +
+	"\x13UpdateBucketRequest\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
+	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
+	"knownEpoch\x12:\n" +
+	"\x17is_range_guard_disabled\x18\x03 \x01(\bH\x00R\x14isRangeGuardDisabled\x88\x01\x01B\x1a\n" +
+	"\x18_is_range_guard_disabled\"S\n" +
 	"\x13DeleteBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
@@ -2130,7 +2207,7 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_control_proto_goTypes = []any{
 	(*MapChange)(nil),              // 0: cpstore.MapChange
 	(*RegisterNodeRequest)(nil),    // 1: cpstore.RegisterNodeRequest
@@ -2144,32 +2221,33 @@ var file_control_proto_goTypes = []any{
 	(*GroupReport)(nil),            // 9: cpstore.GroupReport
 	(*Activity)(nil),               // 10: cpstore.Activity
 	(*CreateBucketRequest)(nil),    // 11: cpstore.CreateBucketRequest
-	(*DeleteBucketRequest)(nil),    // 12: cpstore.DeleteBucketRequest
-	(*CreateKeyRequest)(nil),       // 13: cpstore.CreateKeyRequest
-	(*RevokeKeyRequest)(nil),       // 14: cpstore.RevokeKeyRequest
-	(*DrainNodeRequest)(nil),       // 15: cpstore.DrainNodeRequest
-	(*DrainDiskRequest)(nil),       // 16: cpstore.DrainDiskRequest
-	(*SetMaintenanceRequest)(nil),  // 17: cpstore.SetMaintenanceRequest
-	(*ConfirmRecoveryRequest)(nil), // 18: cpstore.ConfirmRecoveryRequest
-	(*ForgetMountRequest)(nil),     // 19: cpstore.ForgetMountRequest
-	(*UpdateSettingsRequest)(nil),  // 20: cpstore.UpdateSettingsRequest
-	(*ClusterStatus)(nil),          // 21: cpstore.ClusterStatus
-	(*ActivitySample)(nil),         // 22: cpstore.ActivitySample
-	(*NodeStatus)(nil),             // 23: cpstore.NodeStatus
-	(*GroupStatus)(nil),            // 24: cpstore.GroupStatus
-	(*GetWitnessRequest)(nil),      // 25: cpstore.GetWitnessRequest
-	(*GetWitnessResponse)(nil),     // 26: cpstore.GetWitnessResponse
-	(*Node)(nil),                   // 27: cpstore.Node
-	(*Disk)(nil),                   // 28: cpstore.Disk
-	(DiskClass)(0),                 // 29: cpstore.DiskClass
-	(*RepairReport)(nil),           // 30: cpstore.RepairReport
-	(*AccessKey)(nil),              // 31: cpstore.AccessKey
-	(*Settings)(nil),               // 32: cpstore.Settings
-	(*ClusterMap)(nil),             // 33: cpstore.ClusterMap
+	(*UpdateBucketRequest)(nil),    // 12: cpstore.UpdateBucketRequest
+	(*DeleteBucketRequest)(nil),    // 13: cpstore.DeleteBucketRequest
+	(*CreateKeyRequest)(nil),       // 14: cpstore.CreateKeyRequest
+	(*RevokeKeyRequest)(nil),       // 15: cpstore.RevokeKeyRequest
+	(*DrainNodeRequest)(nil),       // 16: cpstore.DrainNodeRequest
+	(*DrainDiskRequest)(nil),       // 17: cpstore.DrainDiskRequest
+	(*SetMaintenanceRequest)(nil),  // 18: cpstore.SetMaintenanceRequest
+	(*ConfirmRecoveryRequest)(nil), // 19: cpstore.ConfirmRecoveryRequest
+	(*ForgetMountRequest)(nil),     // 20: cpstore.ForgetMountRequest
+	(*UpdateSettingsRequest)(nil),  // 21: cpstore.UpdateSettingsRequest
+	(*ClusterStatus)(nil),          // 22: cpstore.ClusterStatus
+	(*ActivitySample)(nil),         // 23: cpstore.ActivitySample
+	(*NodeStatus)(nil),             // 24: cpstore.NodeStatus
+	(*GroupStatus)(nil),            // 25: cpstore.GroupStatus
+	(*GetWitnessRequest)(nil),      // 26: cpstore.GetWitnessRequest
+	(*GetWitnessResponse)(nil),     // 27: cpstore.GetWitnessResponse
+	(*Node)(nil),                   // 28: cpstore.Node
+	(*Disk)(nil),                   // 29: cpstore.Disk
+	(DiskClass)(0),                 // 30: cpstore.DiskClass
+	(*RepairReport)(nil),           // 31: cpstore.RepairReport
+	(*AccessKey)(nil),              // 32: cpstore.AccessKey
+	(*Settings)(nil),               // 33: cpstore.Settings
+	(*ClusterMap)(nil),             // 34: cpstore.ClusterMap
 }
 var file_control_proto_depIdxs = []int32{
-	27, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
-	28, // 1: cpstore.RegisterNodeRequest.disks:type_name -> cpstore.Disk
+	28, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
+	29, // 1: cpstore.RegisterNodeRequest.disks:type_name -> cpstore.Disk
 	8,  // 2: cpstore.HeartbeatRequest.disks:type_name -> cpstore.DiskReport
 	9,  // 3: cpstore.HeartbeatRequest.groups:type_name -> cpstore.GroupReport
 	3,  // 4: cpstore.HeartbeatRequest.sync_count:type_name -> cpstore.SyncCount
@@ -2177,20 +2255,20 @@ var file_control_proto_depIdxs = []int32{
 	6,  // 6: cpstore.HeartbeatRequest.divergences:type_name -> cpstore.Divergence
 	5,  // 7: cpstore.HeartbeatRequest.metadata_space:type_name -> cpstore.MetadataSpace
 	3,  // 8: cpstore.HeartbeatResponse.sync_counts:type_name -> cpstore.SyncCount
-	29, // 9: cpstore.DiskReport.class:type_name -> cpstore.DiskClass
-	30, // 10: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
-	31, // 11: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
-	32, // 12: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
-	33, // 13: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
-	23, // 14: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
-	24, // 15: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
-	22, // 16: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
+	30, // 9: cpstore.DiskReport.class:type_name -> cpstore.DiskClass
+	31, // 10: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
+	32, // 11: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
+	33, // 12: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
+	34, // 13: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
+	24, // 14: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
+	25, // 15: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
+	23, // 16: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
 	8,  // 17: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
 	10, // 18: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
 	6,  // 19: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
 	5,  // 20: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
 	9,  // 21: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
-	33, // 22: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
+	34, // 22: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
 	23, // [23:23] is the sub-list for method output_type
 	23, // [23:23] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
@@ -2205,13 +2283,14 @@ func file_control_proto_init() {
 	}
 	file_cluster_map_proto_init()
 	file_repair_proto_init()
+	file_control_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -144,6 +144,8 @@ type ReadSession struct {
 	RemainingSeconds uint32                 `protobuf:"varint,4,opt,name=remaining_seconds,json=remainingSeconds,proto3" json:"remaining_seconds,omitempty"`
 	ShardId          uint32                 `protobuf:"varint,5,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	IsHighPriority   bool                   `protobuf:"varint,6,opt,name=is_high_priority,json=isHighPriority,proto3" json:"is_high_priority,omitempty"`
+	Crc64            uint64                 `protobuf:"fixed64,7,opt,name=crc64,proto3" json:"crc64,omitempty"`
+	FollowsListings  bool                   `protobuf:"varint,8,opt,name=follows_listings,json=followsListings,proto3" json:"follows_listings,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -216,6 +218,20 @@ func (x *ReadSession) GetShardId() uint32 {
 func (x *ReadSession) GetIsHighPriority() bool {
 	if x != nil {
 		return x.IsHighPriority
+	}
+	return false
+}
+
+func (x *ReadSession) GetCrc64() uint64 {
+	if x != nil {
+		return x.Crc64
+	}
+	return 0
+}
+
+func (x *ReadSession) GetFollowsListings() bool {
+	if x != nil {
+		return x.FollowsListings
 	}
 	return false
 }
@@ -327,10 +343,15 @@ type ListObjectsRequest struct {
 	Start     []byte `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
 	Delimiter string `protobuf:"bytes,5,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
 	Limit     uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
-	// If set, the listing opens read sessions of the returned keys for this reader.
-	ReaderId      uint64 `protobuf:"fixed64,7,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If set, the listing starts read sessions of the returned keys for this reader.
+	ReaderId uint64 `protobuf:"fixed64,7,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
+	// The step with which the client reopens the entries that have needs_reopen, if it keeps them in the merge.
+	// v0.2.0 sends none, and the listing itself then reopens every key.
+	ReadStep ReadStep `protobuf:"varint,20,opt,name=read_step,json=readStep,proto3,enum=cpstore.ReadStep" json:"read_step,omitempty"`
+	// If set, a new session has the listed content. Otherwise it gets that of the reader's first range.
+	UsesListedSizes bool `protobuf:"varint,21,opt,name=uses_listed_sizes,json=usesListedSizes,proto3" json:"uses_listed_sizes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListObjectsRequest) Reset() {
@@ -412,11 +433,27 @@ func (x *ListObjectsRequest) GetReaderId() uint64 {
 	return 0
 }
 
+func (x *ListObjectsRequest) GetReadStep() ReadStep {
+	if x != nil {
+		return x.ReadStep
+	}
+	return ReadStep_READ_STEP_NONE
+}
+
+func (x *ListObjectsRequest) GetUsesListedSizes() bool {
+	if x != nil {
+		return x.UsesListedSizes
+	}
+	return false
+}
+
 type ListEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Unset for a common prefix. Without attributes and tags.
-	Object        *Object `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	Object *Object `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	// The reader's session has another content; see ListObjectsRequest.read_step.
+	NeedsReopen   bool `protobuf:"varint,10,opt,name=needs_reopen,json=needsReopen,proto3" json:"needs_reopen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +500,13 @@ func (x *ListEntry) GetObject() *Object {
 		return x.Object
 	}
 	return nil
+}
+
+func (x *ListEntry) GetNeedsReopen() bool {
+	if x != nil {
+		return x.NeedsReopen
+	}
+	return false
 }
 
 type ListObjectsResponse struct {
@@ -1478,19 +1522,21 @@ const file_metadata_proto_rawDesc = "" +
 	"\x0eProposeRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12*\n" +
 	"\acommand\x18\x02 \x01(\v2\x10.cpstore.CommandR\acommand\x12\x1b\n" +
-	"\treader_id\x18\x03 \x01(\x06R\breaderId\"\xcc\x01\n" +
+	"\treader_id\x18\x03 \x01(\x06R\breaderId\"\x8d\x02\n" +
 	"\vReadSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
 	"\fcontent_hash\x18\x03 \x01(\x06R\vcontentHash\x12+\n" +
 	"\x11remaining_seconds\x18\x04 \x01(\rR\x10remainingSeconds\x12\x19\n" +
 	"\bshard_id\x18\x05 \x01(\rR\ashardId\x12(\n" +
-	"\x10is_high_priority\x18\x06 \x01(\bR\x0eisHighPriority\"K\n" +
+	"\x10is_high_priority\x18\x06 \x01(\bR\x0eisHighPriority\x12\x14\n" +
+	"\x05crc64\x18\a \x01(\x06R\x05crc64\x12)\n" +
+	"\x10follows_listings\x18\b \x01(\bR\x0ffollowsListings\"K\n" +
 	"\x17CopyReadSessionsRequest\x120\n" +
 	"\bsessions\x18\x01 \x03(\v2\x14.cpstore.ReadSessionR\bsessions\"K\n" +
 	"\bRedirect\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xcd\x01\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xa9\x02\n" +
 	"\x12ListObjectsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
@@ -1498,10 +1544,14 @@ const file_metadata_proto_rawDesc = "" +
 	"\x05start\x18\x04 \x01(\fR\x05start\x12\x1c\n" +
 	"\tdelimiter\x18\x05 \x01(\tR\tdelimiter\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1b\n" +
-	"\treader_id\x18\a \x01(\x06R\breaderId\"F\n" +
+	"\treader_id\x18\a \x01(\x06R\breaderId\x12.\n" +
+	"\tread_step\x18\x14 \x01(\x0e2\x11.cpstore.ReadStepR\breadStep\x12*\n" +
+	"\x11uses_listed_sizes\x18\x15 \x01(\bR\x0fusesListedSizes\"i\n" +
 	"\tListEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
-	"\x06object\x18\x02 \x01(\v2\x0f.cpstore.ObjectR\x06object\"\x97\x01\n" +
+	"\x06object\x18\x02 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12!\n" +
+	"\fneeds_reopen\x18\n" +
+	" \x01(\bR\vneedsReopen\"\x97\x01\n" +
 	"\x13ListObjectsResponse\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.cpstore.ListEntryR\aentries\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12/\n" +
@@ -1613,38 +1663,40 @@ var file_metadata_proto_goTypes = []any{
 	(*GetRequestRateResponse)(nil),  // 22: cpstore.GetRequestRateResponse
 	(*RoundTripProbe)(nil),          // 23: cpstore.RoundTripProbe
 	(*Command)(nil),                 // 24: cpstore.Command
-	(*Object)(nil),                  // 25: cpstore.Object
-	(*Upload)(nil),                  // 26: cpstore.Upload
-	(*Part)(nil),                    // 27: cpstore.Part
-	(*Write)(nil),                   // 28: cpstore.Write
-	(*Stripe)(nil),                  // 29: cpstore.Stripe
-	(*LookupRequest)(nil),           // 30: cpstore.LookupRequest
-	(*LookupResponse)(nil),          // 31: cpstore.LookupResponse
-	(*Error)(nil),                   // 32: cpstore.Error
+	(ReadStep)(0),                   // 25: cpstore.ReadStep
+	(*Object)(nil),                  // 26: cpstore.Object
+	(*Upload)(nil),                  // 27: cpstore.Upload
+	(*Part)(nil),                    // 28: cpstore.Part
+	(*Write)(nil),                   // 29: cpstore.Write
+	(*Stripe)(nil),                  // 30: cpstore.Stripe
+	(*LookupRequest)(nil),           // 31: cpstore.LookupRequest
+	(*LookupResponse)(nil),          // 32: cpstore.LookupResponse
+	(*Error)(nil),                   // 33: cpstore.Error
 }
 var file_metadata_proto_depIdxs = []int32{
 	24, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
 	2,  // 1: cpstore.CopyReadSessionsRequest.sessions:type_name -> cpstore.ReadSession
-	25, // 2: cpstore.ListEntry.object:type_name -> cpstore.Object
-	6,  // 3: cpstore.ListObjectsResponse.entries:type_name -> cpstore.ListEntry
-	4,  // 4: cpstore.ListObjectsResponse.redirects:type_name -> cpstore.Redirect
-	26, // 5: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
-	4,  // 6: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
-	26, // 7: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
-	27, // 8: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
-	28, // 9: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
-	4,  // 10: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
-	29, // 11: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
-	18, // 12: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
-	30, // 13: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
-	20, // 14: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
-	31, // 15: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
-	32, // 16: cpstore.LookupResult.error:type_name -> cpstore.Error
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	25, // 2: cpstore.ListObjectsRequest.read_step:type_name -> cpstore.ReadStep
+	26, // 3: cpstore.ListEntry.object:type_name -> cpstore.Object
+	6,  // 4: cpstore.ListObjectsResponse.entries:type_name -> cpstore.ListEntry
+	4,  // 5: cpstore.ListObjectsResponse.redirects:type_name -> cpstore.Redirect
+	27, // 6: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
+	4,  // 7: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
+	27, // 8: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
+	28, // 9: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
+	29, // 10: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
+	4,  // 11: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
+	30, // 12: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
+	18, // 13: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
+	31, // 14: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
+	20, // 15: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
+	32, // 16: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
+	33, // 17: cpstore.LookupResult.error:type_name -> cpstore.Error
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_metadata_proto_init() }

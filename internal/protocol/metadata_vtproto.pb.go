@@ -50,6 +50,8 @@ func (m *ReadSession) CloneVT() *ReadSession {
 	r.RemainingSeconds = m.RemainingSeconds
 	r.ShardId = m.ShardId
 	r.IsHighPriority = m.IsHighPriority
+	r.Crc64 = m.Crc64
+	r.FollowsListings = m.FollowsListings
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -112,6 +114,8 @@ func (m *ListObjectsRequest) CloneVT() *ListObjectsRequest {
 	r.Delimiter = m.Delimiter
 	r.Limit = m.Limit
 	r.ReaderId = m.ReaderId
+	r.ReadStep = m.ReadStep
+	r.UsesListedSizes = m.UsesListedSizes
 	if rhs := m.ShardIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -140,6 +144,7 @@ func (m *ListEntry) CloneVT() *ListEntry {
 	r := new(ListEntry)
 	r.Key = m.Key
 	r.Object = m.Object.CloneVT()
+	r.NeedsReopen = m.NeedsReopen
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -596,6 +601,12 @@ func (this *ReadSession) EqualVT(that *ReadSession) bool {
 	if this.IsHighPriority != that.IsHighPriority {
 		return false
 	}
+	if this.Crc64 != that.Crc64 {
+		return false
+	}
+	if this.FollowsListings != that.FollowsListings {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -694,6 +705,12 @@ func (this *ListObjectsRequest) EqualVT(that *ListObjectsRequest) bool {
 	if this.ReaderId != that.ReaderId {
 		return false
 	}
+	if this.ReadStep != that.ReadStep {
+		return false
+	}
+	if this.UsesListedSizes != that.UsesListedSizes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -714,6 +731,9 @@ func (this *ListEntry) EqualVT(that *ListEntry) bool {
 		return false
 	}
 	if !this.Object.EqualVT(that.Object) {
+		return false
+	}
+	if this.NeedsReopen != that.NeedsReopen {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1352,6 +1372,22 @@ func (m *ReadSession) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FollowsListings {
+		i--
+		if m.FollowsListings {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Crc64 != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Crc64))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.IsHighPriority {
 		i--
 		if m.IsHighPriority {
@@ -1510,6 +1546,25 @@ func (m *ListObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UsesListedSizes {
+		i--
+		if m.UsesListedSizes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.ReadStep != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadStep))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ReaderId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReaderId))
@@ -1599,6 +1654,16 @@ func (m *ListEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsReopen {
+		i--
+		if m.NeedsReopen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Object != nil {
 		size, err := m.Object.MarshalToSizedBufferVT(dAtA[:i])
@@ -2595,6 +2660,12 @@ func (m *ReadSession) SizeVT() (n int) {
 	if m.IsHighPriority {
 		n += 2
 	}
+	if m.Crc64 != 0 {
+		n += 9
+	}
+	if m.FollowsListings {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2665,6 +2736,12 @@ func (m *ListObjectsRequest) SizeVT() (n int) {
 	if m.ReaderId != 0 {
 		n += 9
 	}
+	if m.ReadStep != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadStep))
+	}
+	if m.UsesListedSizes {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2682,6 +2759,9 @@ func (m *ListEntry) SizeVT() (n int) {
 	if m.Object != nil {
 		l = m.Object.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NeedsReopen {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3283,6 +3363,36 @@ func (m *ReadSession) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsHighPriority = bool(v != 0)
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crc64", wireType)
+			}
+			m.Crc64 = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Crc64 = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsListings", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsListings = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3730,6 +3840,45 @@ func (m *ListObjectsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReaderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadStep", wireType)
+			}
+			m.ReadStep = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadStep |= ReadStep(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesListedSizes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesListedSizes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3849,6 +3998,26 @@ func (m *ListEntry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsReopen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsReopen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

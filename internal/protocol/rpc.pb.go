@@ -53,7 +53,7 @@ const (
 	Method_RAFT_MESSAGES      Method = 41 // One-way; the payload is a multiraft batch.
 	Method_RAFT_SNAPSHOT      Method = 42 // The payload is a multiraft snapshot chunk.
 	Method_GET_GENESIS        Method = 43
-	Method_COPY_READ_SESSIONS Method = 47 // One-way.
+	Method_COPY_READ_SESSIONS Method = 47
 	Method_GET_REQUEST_RATE   Method = 48
 	// Every node.
 	Method_GET_WITNESS   Method = 50
@@ -73,6 +73,7 @@ const (
 	Method_CONFIRM_RECOVERY Method = 75 // Returns MapChange.
 	Method_SET_MAINTENANCE  Method = 76 // Returns MapChange.
 	Method_FORGET_MOUNT     Method = 79 // Returns MapChange.
+	Method_UPDATE_BUCKET    Method = 90 // Returns MapChange.
 )
 
 // Enum value maps for Method.
@@ -120,6 +121,7 @@ var (
 		75:  "CONFIRM_RECOVERY",
 		76:  "SET_MAINTENANCE",
 		79:  "FORGET_MOUNT",
+		90:  "UPDATE_BUCKET",
 	}
 	Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED": 0,
@@ -164,6 +166,7 @@ var (
 		"CONFIRM_RECOVERY":   75,
 		"SET_MAINTENANCE":    76,
 		"FORGET_MOUNT":       79,
+		"UPDATE_BUCKET":      90,
 	}
 )
 
@@ -653,7 +656,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12'\n" +
 	"\x06method\x18\x06 \x01(\x0e2\x0f.cpstore.MethodR\x06method\x12\x17\n" +
 	"\acall_id\x18\a \x01(\x04R\x06callId\x12%\n" +
-	"\x0eaccepts_timing\x18\b \x01(\bR\racceptsTiming*\x95\x06\n" +
+	"\x0eaccepts_timing\x18\b \x01(\bR\racceptsTiming*\xa8\x06\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -703,7 +706,8 @@ const file_rpc_proto_rawDesc = "" +
 	"GET_STATUS\x10F\x12\x14\n" +
 	"\x10CONFIRM_RECOVERY\x10K\x12\x13\n" +
 	"\x0fSET_MAINTENANCE\x10L\x12\x10\n" +
-	"\fFORGET_MOUNT\x10O*\xef\x03\n" +
+	"\fFORGET_MOUNT\x10O\x12\x11\n" +
+	"\rUPDATE_BUCKET\x10Z*\xef\x03\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\x0e\n" +
 	"\n" +

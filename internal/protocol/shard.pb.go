@@ -32,6 +32,8 @@ const (
 	ReadStep_READ_STEP_CONTINUE ReadStep = 2
 	// Like READ_STEP_CONTINUE, but starts the session if there is none.
 	ReadStep_READ_STEP_CONTINUE_OR_OPEN ReadStep = 3
+	// Like READ_STEP_OPEN, but later listings may move the session too.
+	ReadStep_READ_STEP_LIST ReadStep = 4
 )
 
 // Enum value maps for ReadStep.
@@ -41,12 +43,14 @@ var (
 		1: "READ_STEP_OPEN",
 		2: "READ_STEP_CONTINUE",
 		3: "READ_STEP_CONTINUE_OR_OPEN",
+		4: "READ_STEP_LIST",
 	}
 	ReadStep_value = map[string]int32{
 		"READ_STEP_NONE":             0,
 		"READ_STEP_OPEN":             1,
 		"READ_STEP_CONTINUE":         2,
 		"READ_STEP_CONTINUE_OR_OPEN": 3,
+		"READ_STEP_LIST":             4,
 	}
 )
 
@@ -1952,8 +1956,11 @@ type LookupRequest struct {
 	AcceptsProvisional bool `protobuf:"varint,12,opt,name=accepts_provisional,json=acceptsProvisional,proto3" json:"accepts_provisional,omitempty"`
 	// For fault tests: the leader reads before it confirms, even if its network is fast or congested.
 	ForcesProvisional bool `protobuf:"varint,13,opt,name=forces_provisional,json=forcesProvisional,proto3" json:"forces_provisional,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If set, READ_STEP_OPEN fails with PRECONDITION_FAILED instead of moving a download to other content.
+	// The client then repeats the lookup without it, so a request that it has abandoned reopens nothing.
+	DefersReopen  bool `protobuf:"varint,20,opt,name=defers_reopen,json=defersReopen,proto3" json:"defers_reopen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -2066,6 +2073,13 @@ func (x *LookupRequest) GetAcceptsProvisional() bool {
 func (x *LookupRequest) GetForcesProvisional() bool {
 	if x != nil {
 		return x.ForcesProvisional
+	}
+	return false
+}
+
+func (x *LookupRequest) GetDefersReopen() bool {
+	if x != nil {
+		return x.DefersReopen
 	}
 	return false
 }
@@ -2298,7 +2312,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vAuditedDisk\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1d\n" +
 	"\n" +
-	"open_count\x18\x02 \x01(\x04R\topenCount\"\xaa\x03\n" +
+	"open_count\x18\x02 \x01(\x04R\topenCount\"\xcf\x03\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -2312,7 +2326,8 @@ const file_shard_proto_rawDesc = "" +
 	" \x01(\x0e2\x11.cpstore.ReadStepR\breadStep\x12$\n" +
 	"\x0eleader_node_id\x18\v \x01(\rR\fleaderNodeId\x12/\n" +
 	"\x13accepts_provisional\x18\f \x01(\bR\x12acceptsProvisional\x12-\n" +
-	"\x12forces_provisional\x18\r \x01(\bR\x11forcesProvisionalJ\x04\b\b\x10\t\"\xfb\x01\n" +
+	"\x12forces_provisional\x18\r \x01(\bR\x11forcesProvisional\x12#\n" +
+	"\rdefers_reopen\x18\x14 \x01(\bR\fdefersReopenJ\x04\b\b\x10\t\"\xfb\x01\n" +
 	"\x0eLookupResponse\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12\x1f\n" +
@@ -2320,12 +2335,13 @@ const file_shard_proto_rawDesc = "" +
 	"inlineData\x12#\n" +
 	"\x05parts\x18\x04 \x03(\v2\r.cpstore.PartR\x05parts\x12#\n" +
 	"\rtags_revision\x18\x05 \x01(\x04R\ftagsRevision\x12*\n" +
-	"\x05route\x18\x06 \x01(\v2\x14.cpstore.LookupRouteR\x05route*j\n" +
+	"\x05route\x18\x06 \x01(\v2\x14.cpstore.LookupRouteR\x05route*~\n" +
 	"\bReadStep\x12\x12\n" +
 	"\x0eREAD_STEP_NONE\x10\x00\x12\x12\n" +
 	"\x0eREAD_STEP_OPEN\x10\x01\x12\x16\n" +
 	"\x12READ_STEP_CONTINUE\x10\x02\x12\x1e\n" +
-	"\x1aREAD_STEP_CONTINUE_OR_OPEN\x10\x03B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\x1aREAD_STEP_CONTINUE_OR_OPEN\x10\x03\x12\x12\n" +
+	"\x0eREAD_STEP_LIST\x10\x04B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_shard_proto_rawDescOnce sync.Once

@@ -794,6 +794,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.LeaderNodeId = m.LeaderNodeId
 	r.AcceptsProvisional = m.AcceptsProvisional
 	r.ForcesProvisional = m.ForcesProvisional
+	r.DefersReopen = m.DefersReopen
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2109,6 +2110,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 		return false
 	}
 	if this.ForcesProvisional != that.ForcesProvisional {
+		return false
+	}
+	if this.DefersReopen != that.DefersReopen {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4078,6 +4082,18 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DefersReopen {
+		i--
+		if m.DefersReopen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ForcesProvisional {
 		i--
 		if m.ForcesProvisional {
@@ -5070,6 +5086,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 	}
 	if m.ForcesProvisional {
 		n += 2
+	}
+	if m.DefersReopen {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9759,6 +9778,26 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ForcesProvisional = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefersReopen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefersReopen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -150,7 +150,7 @@ func (d *draft) createBucket(request *protocol.CreateBucketRequest, nowUnixMs in
 	}
 	bucket := &protocol.Bucket{
 		Id: getNextBucketID(d.Buckets), Name: request.Name, IsWriteOnce: request.IsWriteOnce,
-		CreatedUnixMs: nowUnixMs, RequestId: request.RequestId,
+		CreatedUnixMs: nowUnixMs, RequestId: request.RequestId, IsRangeGuardDisabled: request.IsRangeGuardDisabled,
 	}
 	if d.canReuseID(latest) {
 		// The ID selects each key's shard, so the name keeps its outcomes and its versions keep growing.
@@ -164,6 +164,22 @@ func (d *draft) createBucket(request *protocol.CreateBucketRequest, nowUnixMs in
 // canReuseID reports whether a new bucket takes the ID of its name's tombstone, which may be nil.
 func (d *draft) canReuseID(tombstone *protocol.Bucket) bool {
 	return (tombstone != nil) && !tombstone.IsIdRetired
+}
+
+func (d *draft) updateBucket(request *protocol.UpdateBucketRequest) error {
+	bucket := findBucket(d.Buckets, request.BucketId)
+	switch {
+	case (bucket == nil) || bucket.IsDeleted:
+		return protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "bucket ID %d does not exist", request.BucketId)
+	case (request.IsRangeGuardDisabled == nil) || (*request.IsRangeGuardDisabled == bucket.IsRangeGuardDisabled):
+		return nil
+	case bucket.Epoch > request.KnownEpoch:
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"bucket %q changed at epoch %d, after known_epoch %d; repeat the update",
+			bucket.Name, bucket.Epoch, request.KnownEpoch)
+	}
+	bucket.IsRangeGuardDisabled = *request.IsRangeGuardDisabled
+	return nil
 }
 
 // reconcileRecoveredBuckets allows for recovered shards that are older or newer than the draft.

@@ -20,6 +20,7 @@ func (s *Service) registerHandlers() {
 	handleChange(s, protocol.Method_CREATE_BUCKET, rpc.AccessKey, func(d *draft, request *protocol.CreateBucketRequest) error {
 		return d.createBucket(request, s.options.WallClock().UnixMilli())
 	})
+	handleChange(s, protocol.Method_UPDATE_BUCKET, rpc.AccessKey, (*draft).updateBucket)
 	handleChange(s, protocol.Method_CREATE_KEY, rpc.AccessAdmin, func(d *draft, request *protocol.CreateKeyRequest) error {
 		err := d.checkKeyRequestAge(request)
 		if err != nil {
@@ -70,7 +71,7 @@ func (s *Service) authorizeChange(keyID string) error {
 	err = view.AuthorizeName(keyID, clustermap.AllBuckets, clustermap.Write)
 	if protocol.GetCode(err) == protocol.Code_PERMISSION_DENIED {
 		return protocol.Errorf(protocol.Code_PERMISSION_DENIED,
-			"creating and deleting buckets requires an administrator key or a write grant on %q, which access key %q lacks", clustermap.AllBuckets, keyID)
+			"changing, creating and deleting buckets requires an administrator key or a write grant on %q, which access key %q lacks", clustermap.AllBuckets, keyID)
 	}
 	return err
 }

@@ -17,8 +17,10 @@ import (
 // Access describes a request to the shard's leader. The zero value takes part in no session.
 type Access struct {
 	ReaderID uint64
-	// Step applies to lookups only.
+	// Step applies to lookups and listings.
 	Step protocol.ReadStep
+	// UsesListedSizes means that the reader plans its ranges from a listing, unless it opens the key again.
+	UsesListedSizes bool
 }
 
 type contextKey struct{}

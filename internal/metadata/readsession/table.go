@@ -10,7 +10,7 @@ const (
 	// IdleTimeout ends a session. A refused request does not count as activity.
 	IdleTimeout = time.Hour
 	// SessionBytes is the size of a Session.
-	SessionBytes = 32
+	SessionBytes = 40
 
 	sessionsPerSet = 16
 	// reservedLowPriorityCount is the number of low-priority sessions that a full set keeps.
@@ -20,15 +20,27 @@ const (
 // Session is the content of one key that one reader has opened.
 type Session struct {
 	// ID is a uniformly distributed hash of the reader and the key.
-	ID      uint64
+	ID uint64
+	// Version is 0 if the reader has only listed the key, and accepts any content.
 	Version uint64
-	// ContentHash is equal for two versions with the same bytes, which a reader may combine.
-	ContentHash uint64
+	// ContentHash is a hash of Object.checksum, and CRC64 is Object.crc64.
+	ContentHash, CRC64 uint64
 	// ExpirySeconds is the value of Table.GetSeconds at which the session ends.
 	ExpirySeconds uint32
 	ShardID       uint16
 	// IsHighPriority marks a session that is likely to be continued. It is never cleared.
 	IsHighPriority bool
+	// FollowsListings means that a listing probably starts the reader's next download: a listing
+	// has opened the session, or a refusal has ended the previous download.
+	FollowsListings bool
+}
+
+// HasSameContent reports whether a reader may combine the versions of two sessions.
+func (s Session) HasSameContent(other Session) bool {
+	if (s.Version == 0) || (other.Version == 0) {
+		return true
+	}
+	return (s.ContentHash == other.ContentHash) || ((s.CRC64 != 0) && (s.CRC64 == other.CRC64))
 }
 
 // Table is a set-associative cache of sessions, with a fixed size. It is safe for concurrent use.
@@ -55,7 +67,7 @@ func (t *Table) GetSeconds() uint32 { return uint32(time.Since(t.startTime) / ti
 type Rule struct {
 	// MayCreate stores the session if the table has none with its ID.
 	MayCreate bool
-	// MayChangeContent accepts a content other than the stored one.
+	// MayChangeContent accepts a content other than the stored one, and replaces FollowsListings.
 	MayChangeContent bool
 }
 
@@ -87,23 +99,40 @@ func (t *Table) Update(session Session, rule Rule) (Session, Result) {
 		return session, Changed
 	case stored == nil:
 		return Session{}, Unchanged
-	case stored.ContentHash != session.ContentHash && !rule.MayChangeContent:
+	case !stored.HasSameContent(session) && !rule.MayChangeContent:
+		stored.FollowsListings = true
 		return *stored, Refused
 	}
 	previous := *stored
 	if session.Version > stored.Version {
 		stored.Version = session.Version
 		stored.ContentHash = session.ContentHash
+		stored.CRC64 = session.CRC64
+	}
+	if rule.MayChangeContent {
+		stored.FollowsListings = session.FollowsListings
 	}
 	stored.ExpirySeconds = max(stored.ExpirySeconds, session.ExpirySeconds)
 	stored.IsHighPriority = stored.IsHighPriority || session.IsHighPriority
 	if *stored == previous {
 		return previous, Unchanged
 	}
-	if stored.ContentHash != previous.ContentHash {
+	if !stored.HasSameContent(previous) {
 		return *stored, Reopened
 	}
 	return *stored, Changed
+}
+
+// FindSession returns the unexpired session with the given ID, or the zero value.
+func (t *Table) FindSession(id uint64) Session {
+	set := &t.sets[id%uint64(len(t.sets))]
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	stored := set.findSession(id, t.GetSeconds())
+	if stored == nil {
+		return Session{}
+	}
+	return *stored
 }
 
 // ListSessions iterates over the unexpired sessions. It holds no lock while it yields.
