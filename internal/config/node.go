@@ -54,6 +54,8 @@ type Server struct {
 	DiskClasses map[string]string `toml:"disk_classes,inline,omitempty"`
 	// Domain makes a gateway also accept virtual-host requests for BUCKET.Domain.
 	Domain string `toml:"domain,omitempty"`
+	// TrustedProxies holds the IP addresses and CIDR prefixes of the load balancers in front of a gateway.
+	TrustedProxies []string `toml:"trusted_proxies,omitempty"`
 	// CacheSize is the block cache of a metadata server. Zero selects the default.
 	CacheSize ByteCount `toml:"cache_size,omitempty"`
 }
@@ -104,7 +106,7 @@ func (s Server) Validate() error {
 			return err
 		}
 	}
-	return s.validateDiskClasses()
+	return errors.Join(s.validateDiskClasses(), s.validateGateway())
 }
 
 func (s Server) validateDiskClasses() error {

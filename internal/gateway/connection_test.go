@@ -70,7 +70,7 @@ func (f *fixture) startPipeGateway() (handler http.Handler, dial func() *rawConn
 	router, err := config.Client(nodeConfig).NewRouter(logger)
 	require.NoError(f, err)
 	handler = gateway.NewHandler(gateway.Options{Client: f.store, Router: router})
-	server := gateway.NewServer(handler, nil, logger)
+	server := gateway.NewServer(handler, nil, nil, logger)
 	listener := pipeListener{accepted: make(chan net.Conn)}
 	f.Cleanup(func() {
 		close(listener.accepted)

@@ -77,6 +77,7 @@ func (c *call) copyObject() error {
 		identity:      options.Identity,
 		condition:     options.Condition,
 		requestDigest: c.computeRequestDigest(formatCondition(options.Condition), sourceBucket, sourceKey),
+		mustFence:     true,
 		// The ETag of a copy is an MD5, without the suffix of multipart and native objects.
 		isPossibleETag: func(etag string) bool { return !strings.Contains(etag, "-") },
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/xml"
 	"net/http"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,6 +13,12 @@ import (
 
 // deleteConcurrency bounds the deletes that one DeleteObjects call has in flight.
 const deleteConcurrency = 64
+
+// perKeyErrorCodes are the final refusals of one key of DeleteObjects.
+var perKeyErrorCodes = []apierror.Code{
+	apierror.PreconditionFailed, apierror.InvalidArgument, apierror.InvalidRequest,
+	apierror.IdempotencyParameterMismatch, apierror.AccessDenied, apierror.NotImplemented,
+}
 
 func (c *call) deleteObject() error {
 	identity, err := c.parseIdentity()
@@ -78,26 +85,8 @@ func (c *call) deleteObjects() error {
 	if err != nil {
 		return err
 	}
-	// A failure of the bucket or the cluster fails the whole call, which SDKs retry; many ignore per-key errors.
-	group, ctx := errgroup.WithContext(c.ctx)
-	group.SetLimit(deleteConcurrency)
-	batch := *c
-	batch.ctx = ctx
-	failures := make([]*apierror.Error, len(request.Objects))
-	for index, target := range request.Objects {
-		group.Go(func() error {
-			err := batch.deleteTarget(target, identity)
-			if err == nil {
-				return nil
-			}
-			switch failures[index] = convertError(err); failures[index].Code {
-			case apierror.NoSuchBucket, apierror.ServiceUnavailable, apierror.InternalError:
-				return err
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
+	failures, err := c.deleteTargets(request.Objects, identity)
+	if err != nil {
 		return err
 	}
 	var result deleteResult
@@ -111,6 +100,32 @@ func (c *call) deleteObjects() error {
 		}
 	}
 	return c.writeXML(result)
+}
+
+// deleteTargets returns the refusal of each target, or nil if it was deleted. A failure that does not concern
+// one target fails the whole call: SDKs retry only that, and many programs ignore per-key errors.
+func (c *call) deleteTargets(targets []deleteTarget, identity client.Identity) ([]*apierror.Error, error) {
+	// A failure starts no further delete, but cancels none: an unsettled delete could commit after the call's retry.
+	group, groupCtx := errgroup.WithContext(c.ctx)
+	group.SetLimit(deleteConcurrency)
+	failures := make([]*apierror.Error, len(targets))
+	for index, target := range targets {
+		group.Go(func() error {
+			if groupCtx.Err() != nil {
+				return groupCtx.Err()
+			}
+			err := c.deleteTarget(target, identity)
+			if err == nil {
+				return nil
+			}
+			failures[index] = convertError(err)
+			if slices.Contains(perKeyErrorCodes, failures[index].Code) {
+				return nil
+			}
+			return err
+		})
+	}
+	return failures, group.Wait()
 }
 
 func (c *call) deleteTarget(target deleteTarget, identity client.Identity) (err error) {

@@ -67,6 +67,7 @@ func runWithScheme(t *testing.T, scheme string, test func(*fixture)) {
 			options.ConfigureServer = func(server *config.Server) {
 				if server.Role == config.RoleGateway {
 					server.Domain = domain
+					server.TrustedProxies = []string{proxyPrefix}
 				}
 			}
 		})

@@ -24,10 +24,11 @@ const (
 
 type framingKey struct{}
 
-// framingListener adds batching, TLS unless tlsConfig is nil, and the framing check to each connection.
+// framingListener adds the PROXY protocol, batching, TLS unless tlsConfig is nil, and the framing check.
 type framingListener struct {
 	net.Listener
 	tlsConfig *tls.Config
+	proxies   TrustedProxies
 }
 
 func (l framingListener) Accept() (net.Conn, error) {
@@ -35,11 +36,11 @@ func (l framingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket := &batchingConnection{halfCloser: conn.(halfCloser)}
+	socket := &batchingConnection{halfCloser: l.proxies.acceptProxyHeader(conn.(halfCloser))}
 	if l.tlsConfig == nil {
-		return &framingConnection{halfCloser: socket, socket: socket}, nil
+		return &framingConnection{halfCloser: socket, socket: socket, proxies: l.proxies}, nil
 	}
-	return &framingConnection{halfCloser: tls.Server(socket, l.tlsConfig), socket: socket}, nil
+	return &framingConnection{halfCloser: tls.Server(socket, l.tlsConfig), socket: socket, proxies: l.proxies}, nil
 }
 
 type halfCloser interface {
@@ -50,7 +51,8 @@ type halfCloser interface {
 // framingConnection lies above TLS, so it hides TLS from net/http: see isTLS.
 type framingConnection struct {
 	halfCloser
-	socket *batchingConnection
+	socket  *batchingConnection
+	proxies TrustedProxies
 
 	// mutex guards scan against the read with which net/http detects a disconnect.
 	mutex sync.Mutex

@@ -58,6 +58,9 @@ func (c *call) completeUpload() error {
 		condition:      request.condition,
 		requestDigest:  c.computeRequestDigest(c.getUploadID(), fingerprint),
 		isPossibleETag: func(etag string) bool { return etag == request.computeETag() },
+		// A derived identity must stay usable: the client may send a missing part and repeat the request.
+		// The commit checks the upload and its parts again, so it refuses what a later try has refused.
+		mustFence: !identity.WriteID.IsZero(),
 	}
 	info, err := c.commitUpload(request, write)
 	// The commit refuses a part that was replaced after it was listed. The replacement may have the same ETag.

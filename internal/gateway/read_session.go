@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"net"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -64,19 +63,6 @@ func (c *call) computeReaderID(toolName string) uint64 {
 		readerID = xxh3.HashStringSeed(c.request.URL.RawQuery, readerID)
 	}
 	return readerID | 1
-}
-
-// getClientHost accepts X-Forwarded-For from any peer: a false value affects only readers with the same access key.
-func (c *call) getClientHost() string {
-	address, _, _ := strings.Cut(c.request.Header.Get("X-Forwarded-For"), ",")
-	if address == "" {
-		address = c.request.RemoteAddr
-	}
-	host, _, err := net.SplitHostPort(address)
-	if err != nil {
-		return address
-	}
-	return host
 }
 
 // selectGetStep classifies a GetObject request. requested may be nil.

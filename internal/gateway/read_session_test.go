@@ -97,7 +97,6 @@ func TestOnlyTheSameReaderReopensKey(t *testing.T) {
 		f = f.withUserAgent(awsCopyAgent)
 		f.overwriteKey()
 		f.send("HEAD /runs/key", nil)
-		f.send("HEAD /runs/key", nil, "X-Forwarded-For: 192.0.2.1:5000, 192.0.2.8")
 		content := f.overwriteKey()
 		for _, other := range []*fixture{
 			f.withGrants(admin.Grant{Bucket: bucket, CanRead: true}),
@@ -109,9 +108,7 @@ func TestOnlyTheSameReaderReopensKey(t *testing.T) {
 			other.requireContinuation(content)
 		}
 		f.dialFrom("other-host").sendHeader("GET /runs/key").receive().requireOK()
-		f.send("HEAD /runs/key", nil, "X-Forwarded-For: 192.0.2.2")
 		f.requireRefusal(laterRange)
-		f.requireRefusal(laterRange, "X-Forwarded-For: 192.0.2.1:5001, 192.0.2.9")
 	})
 }
 

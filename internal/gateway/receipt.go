@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 
 	"github.com/curlew-genomics/cpstore/client"
@@ -48,6 +49,9 @@ type repeatableWrite struct {
 	identity      client.Identity
 	condition     client.Condition
 	requestDigest string
+	// mustFence makes a refusal abort the identity first. A 4xx status says that the write did not happen,
+	// but an earlier try, which saw other inputs, may still be in transit.
+	mustFence bool
 	// isPossibleETag reports whether the request can produce an object with the given ETag.
 	isPossibleETag func(string) bool
 }
@@ -60,7 +64,11 @@ func (c *call) findFirstResult(write repeatableWrite, tryErr error) (client.Obje
 	if write.identity == (client.Identity{}) || code == apierror.ServiceUnavailable || c.checkRevocation() != nil {
 		return client.ObjectInfo{}, tryErr
 	}
-	outcome, err := c.Client.GetOutcome(c.ctx, c.bucket, c.key, write.identity)
+	fetchOutcome := c.Client.GetOutcome
+	if write.mustFence && (code.Status < http.StatusInternalServerError) {
+		fetchOutcome = c.Client.ResolveIdentity
+	}
+	outcome, err := fetchOutcome(c.ctx, c.bucket, c.key, write.identity)
 	if err != nil {
 		return client.ObjectInfo{}, err
 	}

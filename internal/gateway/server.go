@@ -17,6 +17,7 @@ import (
 type Server struct {
 	*http.Server
 	tlsConfig *tls.Config
+	proxies   TrustedProxies
 
 	// mutex orders each addition to handlers before the wait in Close.
 	mutex    sync.Mutex
@@ -25,14 +26,14 @@ type Server struct {
 }
 
 // NewServer returns a Server. A nil tlsConfig selects plain HTTP.
-func NewServer(handler http.Handler, tlsConfig *tls.Config, logger *slog.Logger) *Server {
+func NewServer(handler http.Handler, tlsConfig *tls.Config, proxies TrustedProxies, logger *slog.Logger) *Server {
 	if tlsConfig != nil {
 		tlsConfig = tlsConfig.Clone()
 		tlsConfig.NextProtos = []string{"http/1.1"}
 		// Small first records let a browser render early. An S3 client needs the whole body.
 		tlsConfig.DynamicRecordSizingDisabled = true
 	}
-	s := &Server{tlsConfig: tlsConfig}
+	s := &Server{tlsConfig: tlsConfig, proxies: proxies}
 	s.Server = &http.Server{
 		Handler:           s.trackHandler(closeAfterAmbiguousFraming(handler)),
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -92,7 +93,8 @@ func (s *Server) Close() error {
 // Serve accepts connections from a plain listener, and closes it. It returns nil after Shutdown or Close.
 func (s *Server) Serve(listener net.Listener) error {
 	limits := connlimit.Limits{MaxAnonymousBytes: maxAnonymousBytes, MaxAuthenticatedCount: maxConnections}
-	err := s.Server.Serve(framingListener{Listener: connlimit.NewListener(listener, limits), tlsConfig: s.tlsConfig})
+	limited := connlimit.NewListener(listener, limits)
+	err := s.Server.Serve(framingListener{Listener: limited, tlsConfig: s.tlsConfig, proxies: s.proxies})
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}

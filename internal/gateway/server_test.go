@@ -26,7 +26,7 @@ func startBlockedRequest(t *testing.T) (server *gateway.Server, clientEnd net.Co
 		time.Sleep(time.Second)
 		hasReturned.Store(true)
 	})
-	server = gateway.NewServer(handler, nil, slog.New(slog.DiscardHandler))
+	server = gateway.NewServer(handler, nil, nil, slog.New(slog.DiscardHandler))
 	listener := pipeListener{accepted: make(chan net.Conn, 1)}
 	clientEnd, serverEnd := net.Pipe()
 	listener.accepted <- serverEnd

@@ -17,6 +17,10 @@ const (
 // startGateway serves S3 with the node's credential; the handler checks each caller's grants.
 func (n *Node) startGateway() error {
 	logger := n.environment.Logger
+	proxies, err := n.config.ParseTrustedProxies()
+	if err != nil {
+		return err
+	}
 	clientConfig := client.Config(n.getClientConfig())
 	store, err := client.New(clientConfig, client.WithMemoryLimit(gatewayMemoryLimit), client.WithLogger(logger))
 	if err != nil {
@@ -31,7 +35,7 @@ func (n *Node) startGateway() error {
 	server := gateway.NewServer(gateway.NewHandler(gateway.Options{
 		Client: store, Router: n.router, Region: gatewayRegion, Domain: n.config.Domain,
 		WallClock: n.clock.ReadTime, HasClusterTime: n.clock.HasClusterTime, Logger: logger, Registerer: n.registry,
-	}), n.tlsConfig, logger)
+	}), n.tlsConfig, proxies, logger)
 	n.closers = append(n.closers, server.Close)
 	n.agent.StartPeerClockPolling()
 	n.runInBackground(func() error {
