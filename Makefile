@@ -9,11 +9,14 @@ build:
 demo: build
 	scripts/demo.sh bin/cpstore
 
+# The macOS and Windows programs have the client and administration commands, and no servers.
+PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
+
 dist:
-	for architecture in amd64 arm64; do \
-		directory=cpstore-linux-$$architecture; \
+	for platform in $(PLATFORMS); do \
+		directory=cpstore-$$platform; \
 		rm -rf dist/$$directory && \
-		CGO_ENABLED=0 GOOS=linux GOARCH=$$architecture go build -buildvcs=auto -trimpath -ldflags=-s -o dist/$$directory/cpstore ./cmd/cpstore && \
+		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -buildvcs=auto -trimpath -ldflags=-s -o dist/$$directory/ ./cmd/cpstore && \
 		cp -r README.md CHANGELOG.md LICENSE deploy docs dist/$$directory && \
 		tar -C dist --owner=0 --group=0 -czf dist/$$directory.tar.gz $$directory || exit 1; \
 	done
@@ -72,7 +75,7 @@ test-devices:
 # go vet covers the files that the build tags in .golangci.yml exclude: !assertions and !linux.
 lint:
 	go vet ./...
-	GOOS=darwin go vet ./internal/base/localfile ./internal/rpc
+	for system in darwin windows; do GOOS=$$system go vet -trimpath ./cmd/cpstore ./internal/base/localfile || exit 1; done
 	$(GOLANGCI_LINT) run
 
 # Requires protoc.

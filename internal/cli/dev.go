@@ -1,3 +1,5 @@
+//go:build linux
+
 package cli
 
 import (
@@ -9,7 +11,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/curlew-genomics/cpstore/internal/cli/devcluster"
 	"github.com/curlew-genomics/cpstore/internal/config"
@@ -58,30 +59,4 @@ func (a *application) newDevCommand() *cobra.Command {
 	addSettingsFlags(flags, &options.Settings)
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	return command
-}
-
-// addSettingsFlags adds a flag for each setting that can change on a running cluster.
-func addSettingsFlags(flags *pflag.FlagSet, settings *config.Settings) {
-	flags.DurationVar(&settings.StageTimeout.Duration, "stage-timeout", settings.StageTimeout.Duration, "how long staged fragments wait for their commit")
-	flags.DurationVar(&settings.MultipartTimeout.Duration, "multipart-timeout", settings.MultipartTimeout.Duration, "how long an S3 multipart upload may be idle")
-	flags.DurationVar(&settings.RepairDelay.Duration, "repair-delay", settings.RepairDelay.Duration, "how long a server may be silent before its contents are rebuilt")
-	flags.Var(&settings.InlineLimit, "inline-limit", "largest object that is stored in its metadata entry")
-	flags.Var(&settings.MinFragmentSize, "min-fragment-size", "small objects get fewer data fragments, of at least this size")
-	flags.Var(&settings.RepairRate, "repair-rate", "bytes per second that each storage server may rebuild")
-	flags.Var(&settings.ScrubRate, "scrub-rate", "bytes per second that each disk may scrub")
-}
-
-// loadUnderFlags calls load, which overwrites the flags' variables, and then restores the flags that the user gave.
-func loadUnderFlags(flags *pflag.FlagSet, load func() error) error {
-	givenValues := map[*pflag.Flag]string{}
-	flags.VisitAll(func(flag *pflag.Flag) {
-		if flag.Changed {
-			givenValues[flag] = flag.Value.String()
-		}
-	})
-	err := load()
-	for flag, value := range givenValues {
-		err = errors.Join(err, flag.Value.Set(value))
-	}
-	return err
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/cluster/agent"
+	"github.com/curlew-genomics/cpstore/internal/base/buildinfo"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/config"
 )
@@ -66,7 +66,7 @@ func (a *application) newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "cpstore",
 		Short:         "An erasure-coded object store in which a write is fully visible or not at all",
-		Version:       agent.GetVersion(),
+		Version:       buildinfo.GetVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
@@ -83,7 +83,9 @@ func (a *application) newRootCommand() *cobra.Command {
 	flags.DurationVar(&a.requestTimeout, "request-timeout", client.DefaultTimeout, "how long each request is retried")
 
 	addGroup := func(title string, commands ...*cobra.Command) {
-		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		if !root.ContainsGroup(title) {
+			root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		}
 		for _, command := range commands {
 			command.GroupID = title
 			root.AddCommand(command)
@@ -93,10 +95,8 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newWaitCommand(), a.newResolveCommand(), a.newWriteIDCommand(), a.newBucketCommand())
 	addGroup("Runs", a.newPublishCommand(), a.newDownloadCommand())
 	addGroup("Administration", a.newStatusCommand(), a.newFsckCommand(), a.newLocateCommand(), a.newKeyCommand(),
-		a.newDrainCommand(), a.newMaintenanceCommand(), a.newRebalanceCommand(), a.newSettingsCommand(),
-		a.newBenchCommand())
-	addGroup("Servers", append(a.newNodeCommands(), a.newDevCommand(), a.newInitCommand(), a.newStartCommand(),
-		a.newRecoverCommand(), a.newConfirmRecoveryCommand(), a.newForgetMountCommand())...)
+		a.newDrainCommand(), a.newMaintenanceCommand(), a.newRebalanceCommand(), a.newSettingsCommand())
+	a.addLinuxCommands(addGroup)
 	root.AddCommand(a.newVersionCommand())
 	return root
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-genomics/cpstore/internal/cluster/agent"
+	"github.com/curlew-genomics/cpstore/internal/base/buildinfo"
 )
 
 func (a *application) newVersionCommand() *cobra.Command {
@@ -15,8 +15,8 @@ func (a *application) newVersionCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
-			return a.printResult(map[string]string{"version": agent.GetVersion(), "go_version": runtime.Version(), "platform": platform},
-				"cpstore %s %s %s", agent.GetVersion(), runtime.Version(), platform)
+			return a.printResult(map[string]string{"version": buildinfo.GetVersion(), "go_version": runtime.Version(), "platform": platform},
+				"cpstore %s %s %s", buildinfo.GetVersion(), runtime.Version(), platform)
 		},
 	}
 }

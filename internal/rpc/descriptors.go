@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"strings"
 	"sync"
@@ -43,15 +42,6 @@ type socketCache struct {
 func hasDescriptor(conn net.Conn) bool {
 	_, isSocket := conn.(syscall.Conn)
 	return isSocket
-}
-
-func getDescriptorLimit() int {
-	var limit syscall.Rlimit
-	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
-	if err != nil {
-		return math.MaxInt32
-	}
-	return int(min(limit.Cur, math.MaxInt32))
 }
 
 // addConnection tracks c until it fails. It first evicts idle connections in excess of the cache's capacity.

@@ -3,6 +3,7 @@ package rpc
 import (
 	"errors"
 	"io"
+	"math"
 	"net"
 	"syscall"
 	"time"
@@ -17,6 +18,15 @@ import (
 const rawSyscallBytes = 256 << 10
 
 type writeVector = syscall.Iovec
+
+func getDescriptorLimit() int {
+	var limit syscall.Rlimit
+	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+	if err != nil {
+		return math.MaxInt32
+	}
+	return int(min(limit.Cur, math.MaxInt32))
+}
 
 // useDescriptor makes s read and write the file descriptor of conn directly.
 func (s *socket) useDescriptor(conn *net.TCPConn) {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/internal/base/buildinfo"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
-	"github.com/curlew-genomics/cpstore/internal/cluster/agent"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
@@ -48,7 +48,7 @@ func TestNothingIsRebuiltUntilMaintenanceExpires(t *testing.T) {
 	runSimulation(t, configureSpareServers, func(t *testing.T, f *fixture) {
 		f.putFullStripes("key-", 10)
 		f.waitForHealthyStatus()
-		require.Equal(t, agent.GetVersion(), f.readNodeStatus("storage-1").Version)
+		require.Equal(t, buildinfo.GetVersion(), f.readNodeStatus("storage-1").Version)
 		replicaCount := f.readNodeStatus("metadata-1").ReplicaCount
 		for _, name := range []string{"storage-1", "metadata-1"} {
 			f.setMaintenance(name, time.Minute)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/base/buildinfo"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -130,7 +131,7 @@ func (a *Agent) buildHeartbeat() *protocol.HeartbeatRequest {
 		source.fill(request)
 	}
 	request.ClockUnixMs = a.options.Clock.readMachineClock().UnixMilli()
-	request.Version = GetVersion()
+	request.Version = buildinfo.GetVersion()
 	request.RecommendedSysctls = a.recommendSysctls()
 	return request
 }

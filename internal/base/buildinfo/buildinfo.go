@@ -1,4 +1,5 @@
-package agent
+// Package buildinfo describes the running program.
+package buildinfo
 
 import (
 	"runtime/debug"

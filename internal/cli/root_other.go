@@ -1,0 +1,7 @@
+//go:build !linux
+
+package cli
+
+import "github.com/spf13/cobra"
+
+func (*application) addLinuxCommands(func(title string, commands ...*cobra.Command)) {}
