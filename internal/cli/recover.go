@@ -32,7 +32,9 @@ func (a *application) newRecoverCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			environment := node.NewEnvironment(a.newLogger(slog.LevelInfo))
+			logger, closeLog := a.newLogger(slog.LevelInfo)
+			defer closeLog()
+			environment := node.NewEnvironment(logger)
 			err = node.RecoverMetadata(command.Context(), nodeConfig, directories, environment, retiredNames...)
 			if err != nil {
 				return err

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/cli/supervisor"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/config/inventory"
@@ -55,7 +57,11 @@ func (a *application) newNodeCommand(name, short string) *cobra.Command {
 				headroom.LimitMemory(metadata.ComputeMemoryLimit(cacheBytes))
 				go headroom.Adjust(command.Context(), cacheBytes)
 			}
-			environment := node.NewEnvironment(a.newLogger(logLevel))
+			// Without a handler, a write to a standard error whose reader has exited would end the server.
+			signal.Ignore(syscall.SIGPIPE)
+			logger, closeLog := a.newLogger(logLevel)
+			defer closeLog()
+			environment := node.NewEnvironment(logger)
 			environment.Reloads = a.watchReloadSignals(command.Context(), environment.Logger)
 			return node.Run(command.Context(), nodeConfig, environment)
 		},
@@ -106,12 +112,14 @@ func (a *application) loadNodeConfig() (config.Node, error) {
 	return nodeConfig, nil
 }
 
-func (a *application) newLogger(level slog.Level) *slog.Logger {
+func (a *application) newLogger(level slog.Level) (logger *slog.Logger, closeLog func()) {
 	options := &slog.HandlerOptions{Level: level}
-	if a.isJSON {
-		return slog.New(slog.NewJSONHandler(a.stderr, options))
-	}
-	return slog.New(slog.NewTextHandler(a.stderr, options))
+	return async.NewLogger(a.stderr, func(destination io.Writer) slog.Handler {
+		if a.isJSON {
+			return slog.NewJSONHandler(destination, options)
+		}
+		return slog.NewTextHandler(destination, options)
+	})
 }
 
 func (a *application) newInitCommand() *cobra.Command {

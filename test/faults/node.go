@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/node"
 	"github.com/curlew-genomics/cpstore/test/faults/diskfault"
@@ -48,7 +50,10 @@ func RunNode(configPath string) error {
 	if err != nil {
 		return err
 	}
-	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	logger, closeLog := async.NewLogger(os.Stderr, func(destination io.Writer) slog.Handler {
+		return slog.NewTextHandler(destination, nil)
+	})
+	defer closeLog()
 	stepLog, err := os.OpenFile(getStepLogPath(nodeConfig.Server), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
