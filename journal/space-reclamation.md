@@ -87,3 +87,12 @@ knows btrfs by its type. It would miss btrfs below overlayfs.
 Chosen: rewrite into a segment of its own. A first wave of aborts then costs one copy: 245,760 KiB written in place of
 130,072. Each later delete can cost another, so these file systems remain a poor choice. Reserving the target seals the
 active segment early, so small segments are merged.
+
+## A hard disk that is saturated by reads
+
+After 20 minutes of saturating gets, aborted space returned at 27 minutes, while the age gauge read 0. Each scrub read was charged three
+times its wait, but repaid at most one second, so the debt grew without bound and hole punching never got its turn.
+
+Capping the debt is not enough: the scrubber would hold it at the cap forever. Those operations now add only the debt that they wait for.
+Punching then has a third of the time, but each punch also waits behind the reads: 40 punches of 8 s would take 16 minutes. So garbage that is
+4 minutes old ignores the share. The gauge counted only unconfirmed fragments, and now also covers deleted ones that take space.

@@ -12,8 +12,8 @@ import (
 // each operation in Run, so that one long operation outside Run cannot stop the others.
 const timeLimiterWindow = time.Second
 
-// maxChargedDuration keeps an operation on a hung device from postponing the others long after the hang.
-const maxChargedDuration = time.Minute
+// maxDebt keeps an operation on a hung device from postponing the others long after the hang.
+const maxDebt = time.Minute
 
 // TimeLimiter keeps the background work of a device within a share of its time. An operation is charged its whole
 // duration, the wait behind foreground I/O included, so background work slows down on a busy device.
@@ -50,27 +50,31 @@ func (l *TimeLimiter) Run(ctx context.Context, operation func() error) error {
 	if err != nil {
 		return err
 	}
-	defer l.ChargeSince(time.Now())
+	// Run never waits for more debt than this, so on a saturated device the excess would only accumulate.
+	defer l.chargeOperation(time.Now(), timeLimiterWindow)
 	return operation()
 }
 
 // ChargeSince charges an operation that ran outside Run, from startedAt until now.
 func (l *TimeLimiter) ChargeSince(startedAt time.Time) {
-	if l == nil {
-		return
+	if l != nil {
+		l.chargeOperation(startedAt, maxDebt)
 	}
+}
+
+// chargeOperation charges an operation that ends now. It adds no debt beyond debtLimit.
+func (l *TimeLimiter) chargeOperation(startedAt time.Time, debtLimit time.Duration) {
 	duration := time.Since(startedAt)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	windowStart := startedAt.Add(-timeLimiterWindow)
-	if l.readyAt.Before(windowStart) {
-		l.readyAt = windowStart
-	}
-	l.readyAt = l.readyAt.Add(time.Duration(float64(min(duration, maxChargedDuration)) / l.share))
+	// Both delays count from startedAt.
+	previousDelay := max(l.readyAt.Sub(startedAt), -timeLimiterWindow)
+	delay := previousDelay + time.Duration(float64(min(duration, maxDebt))/l.share)
+	l.readyAt = startedAt.Add(max(previousDelay, min(delay, duration+debtLimit)))
 	l.chargedTime += duration
 }
 
-// IsExhausted reports whether an operation outside Run must be postponed. Short operations in Run never cause that.
+// IsExhausted reports whether an operation outside Run must be postponed. Operations in Run never cause that.
 func (l *TimeLimiter) IsExhausted() bool { return l != nil && l.getDelay() > timeLimiterWindow }
 
 func (l *TimeLimiter) getDelay() time.Duration {

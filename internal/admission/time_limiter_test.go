@@ -43,3 +43,16 @@ func TestTimeLimiterRecoversFromHang(t *testing.T) {
 	limiter.ChargeSince(time.Now().Add(-time.Hour))
 	require.False(t, limiter.IsExhausted())
 }
+
+func TestSlowOperationsDoNotExhaustTimeLimiter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := NewTimeLimiter(0.25)
+		for range 400 {
+			require.NoError(t, limiter.Run(t.Context(), func() error {
+				time.Sleep(2 * time.Second)
+				return nil
+			}))
+			require.False(t, limiter.IsExhausted())
+		}
+	})
+}

@@ -28,7 +28,7 @@ var checkpointRoundIndexes = []int{0, 1, 3}
 // backlog summarizes the unconfirmed fragments.
 type backlog struct {
 	fragmentCount uint64
-	// oldestSince also covers the deleted fragments that await a rewrite. It is zero if there is neither kind.
+	// oldestSince also covers the deleted fragments that take space. It is zero if there is neither kind.
 	oldestSince time.Time
 }
 
@@ -175,7 +175,7 @@ func (c *collector) publishBacklog() {
 	if err != nil {
 		return // The store is offline, which its supervisor reports.
 	}
-	retainedAge := c.store.GetRetainedAge()
+	retainedAge := max(c.store.GetRetainedAge(), c.store.GetGarbageAge())
 	if summary.fragmentCount > 0 || retainedAge > 0 {
 		summary.oldestSince = time.Now().Add(-max(c.store.GetUptime().Sub(oldestSince), retainedAge))
 		c.store.RecordUptime()

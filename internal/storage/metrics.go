@@ -52,7 +52,7 @@ func (s *diskSlot) newMetrics() prometheus.Collector {
 	addGauge("unconfirmed_fragments", "Stored fragments that are not known to be committed.",
 		func() float64 { return float64(s.backlog.Load().fragmentCount) })
 	addGauge("oldest_unconfirmed_fragment_age_seconds",
-		"Longest time, downtime excluded, for which a fragment has been unconfirmed or has awaited a rewrite.",
+		"Longest time, downtime excluded, for which a fragment has been unconfirmed or has awaited reclamation.",
 		func() float64 { return s.backlog.Load().getOldestAge().Seconds() })
 	addGauge("unreclaimed_bytes", "Data of deleted fragments whose space is still allocated.",
 		func() float64 { return float64(s.getStats().UnreclaimedBytes) })

@@ -96,3 +96,26 @@ func TestHardDiskPunchesWithinItsShareOfTime(t *testing.T) {
 		require.Zero(t, store.GetStats().UnreclaimedBytes)
 	})
 }
+
+func TestSaturatedHardDiskReclaimsOverdueGarbage(t *testing.T) {
+	runWithHardDisk(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		var deleted []Fragment
+		for pair := range slices.Chunk(newFragments(80, 128<<10), 2) {
+			require.NoError(t, errors.Join(writeAll(store, pair...)...))
+			deleted = append(deleted, pair[1])
+		}
+		memory.SetFaultHook(func(operation filesystem.Operation, _ string) error {
+			if operation == filesystem.OperationPunch {
+				time.Sleep(8 * time.Second)
+			}
+			return nil
+		})
+		require.NoError(t, store.Delete(listIDs(deleted...)))
+		time.Sleep(3 * time.Minute)
+		require.Equal(t, 3*time.Minute, store.GetGarbageAge())
+		// With the default stage_timeout, the write is then 14 minutes old.
+		time.Sleep(6 * time.Minute)
+		require.Zero(t, store.GetStats().UnreclaimedBytes)
+		require.Zero(t, store.GetGarbageAge())
+	})
+}

@@ -37,6 +37,9 @@ type segmentUsage struct {
 // index maps fragment IDs to entries. Changes collect in memory and reach
 // Pebble only at a checkpoint, so the write path performs no Pebble write.
 type index struct {
+	// oldestGarbageTime is nil without garbage. Only the maintainer writes it.
+	oldestGarbageTime atomic.Pointer[time.Time]
+
 	database *database
 	// changed wakes the maintainer on the first change after a checkpoint, and when the next one is urgent.
 	changed chan struct{}

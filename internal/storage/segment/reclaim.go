@@ -30,7 +30,7 @@ func (m *maintainer) reclaimSegment(segmentID uint32) error {
 	if !s.index.state.RetainsHoles {
 		s.reclaimedBytes.Add(pending.deletedBytes)
 	}
-	delete(m.garbage, segmentID)
+	m.removeGarbage(segmentID)
 	return nil
 }
 

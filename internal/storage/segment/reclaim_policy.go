@@ -41,11 +41,37 @@ func (m *maintainer) addGarbage(dead location, logNumber uint32) *garbage {
 	if pending == nil {
 		pending = &garbage{createdAt: time.Now(), logNumber: logNumber}
 		m.garbage[dead.segmentID] = pending
+		m.store.index.oldestGarbageTime.CompareAndSwap(nil, &pending.createdAt)
 	}
 	pending.locations = append(pending.locations, dead)
 	pending.totalBytes += uint64(dead.size)
 	pending.logNumber = min(pending.logNumber, logNumber)
 	return pending
+}
+
+// removeGarbage forgets the reclaimed garbage of a segment.
+func (m *maintainer) removeGarbage(segmentID uint32) {
+	removed := m.garbage[segmentID]
+	delete(m.garbage, segmentID)
+	if (removed == nil) || (m.store.index.oldestGarbageTime.Load() != &removed.createdAt) {
+		return
+	}
+	var oldestTime *time.Time
+	for _, pending := range m.garbage {
+		if (oldestTime == nil) || pending.createdAt.Before(*oldestTime) {
+			oldestTime = &pending.createdAt
+		}
+	}
+	m.store.index.oldestGarbageTime.Store(oldestTime)
+}
+
+// GetGarbageAge returns the time since the earliest delete whose hole is not punched yet, or 0.
+func (s *Store) GetGarbageAge() time.Duration {
+	oldestTime := s.index.oldestGarbageTime.Load()
+	if oldestTime == nil {
+		return 0
+	}
+	return time.Since(*oldestTime)
 }
 
 // reclaimNow unlinks the empty segments and punches the garbage that isSelected.
