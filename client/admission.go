@@ -78,6 +78,10 @@ func (c *Client) admitAndLookUp(
 
 // admitAndStage is stageStripe as the first step of an operation.
 func (c *Client) admitAndStage(ctx context.Context, t target, data []byte) (*protocol.Stripe, error) {
+	err := c.fullShards.checkSpace(ctx, c.getShardID(t))
+	if err != nil {
+		return nil, err
+	}
 	step, err := c.admitOperation(ctx, t, admission.StorageThenMetadata)
 	if err != nil {
 		return nil, err

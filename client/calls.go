@@ -127,7 +127,11 @@ func (c *Client) useKey(ctx context.Context, operation, bucket, key string, use 
 
 // callGroup sends request to a Raft group's leader. See convertError for undecided.
 func (c *Client) callGroup(ctx context.Context, groupID uint32, request rpc.Request, undecided error) error {
-	return c.runStep(ctx, undecided, func(ctx context.Context) error { return c.router.CallGroup(ctx, groupID, request) })
+	return c.runStep(ctx, undecided, func(ctx context.Context) error {
+		err := c.router.CallGroup(ctx, groupID, request)
+		c.fullShards.recordResult(groupID, err)
+		return err
+	})
 }
 
 // runStep runs one call of the router within the step's timeout. See convertError for undecided.

@@ -49,6 +49,8 @@ type Client struct {
 	leases    leaseKeeper
 	tracer    tracer
 	isClosed  atomic.Bool
+
+	fullShards fullShards
 }
 
 // Option adjusts a Client.

@@ -30,3 +30,27 @@ Pebble compacts only in response to writes, which are being refused. A full serv
   simulated schedules, 13 or 19 of 32 objects were unreadable. A transfer now needs a quorum that reports working disks. Those reports lag
   by 1.5 s, so a leader whose own disk hangs also waits for a commit.
 - A hung follower kept a response for each retransmitted append, 20 a second in each group, without a limit.
+
+## Refused puts used up the reserve
+
+A refused put had already staged its fragments, and their abort wrote a row that lasts for `write_id_retention`. 2,048 writers
+exhausted a 25 MiB reserve within two minutes, and then deletes and reads failed.
+
+| Option | Why not, or why |
+|---|---|
+| Clients stop staging after a refusal (built) | It saves the storage space, but every new process and every older client still stages once. It cannot bound the rows. |
+| Refuse the aborts | The fragments would stay beyond 15 minutes. |
+| One watermark below which attempts are dead | If most clocks are wrong at that moment, it lands in the future and the shard is read-only for good. |
+| At most 8 aborted ranges of issue times, merging the closest (built) | Constant space. Times from a wrong clock form their own range. |
+
+With the ranges alone, the same load left 21 of 25 MiB after two minutes. The client's memory of a refusal lasts one second, and
+spares the stagings in between. Ranges are used only while the disks are full: a range also aborts the
+other pending attempts in it, which a client with a slow clock could otherwise cause at any time.
+
+Resolves and deletes of absent keys also add a row and free nothing. They are refused once half of the slack is gone. Deletes of
+objects, and retries of decided writes, never are.
+
+## A manual compaction has no size limit
+
+The reserve covers Pebble's automatic compactions, but `Compact` of a group's range rewrites all of its tables before it deletes any.
+A pass now covers about 8 memtables of tables in each step. In the test, a 61 MiB group needs 2.6 MiB of extra space.

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"crypto/rand"
 	"time"
 
@@ -23,16 +24,44 @@ const (
 
 // checkSpace refuses a command that adds rows to a shard whose disks are full.
 func (s *Server) checkSpace(request *protocol.ProposeRequest) error {
-	if s.host.HasSpaceQuorum(request.ShardId) {
+	if s.host.HasSpaceQuorum(request.ShardId) || s.mayUseReserve(request) {
 		return nil
 	}
-	switch request.Command.Operation.(type) {
+	return protocol.Errorf(protocol.Code_DISK_FULL,
+		"the metadata disks of shard %d are full: delete objects or add metadata servers", request.ShardId)
+}
+
+// mayUseReserve reports whether a full shard accepts a command.
+func (s *Server) mayUseReserve(request *protocol.ProposeRequest) bool {
+	command := request.Command
+	switch command.Operation.(type) {
 	case *protocol.Command_Commit, *protocol.Command_CreateUpload, *protocol.Command_AttachAttempt,
 		*protocol.Command_FinishPart, *protocol.Command_SetTags:
-		return protocol.Errorf(protocol.Code_DISK_FULL,
-			"the metadata disks of shard %d are full: delete objects or add metadata servers", request.ShardId)
+		return false
+	case *protocol.Command_Delete, *protocol.Command_ResolveWrite:
+		return !s.host.GetSpace().IsSlackLow || !s.addsOnlyOutcome(s.shards[request.ShardId], command)
 	}
-	return nil
+	return true
+}
+
+// addsOnlyOutcome predicts whether a delete or a resolve would add a row and delete no object.
+// Its reads are unconfirmed, since a wrong prediction costs only one row or one refusal.
+func (s *Server) addsOnlyOutcome(state *shardState, command *protocol.Command) bool {
+	if !state.isLeader() {
+		return false
+	}
+	machine := state.machine.Load()
+	write := cmp.Or(command.GetDelete().GetWrite(), command.GetResolveWrite().GetWrite())
+	outcomeRequest := &protocol.GetOutcomeRequest{BucketId: command.BucketId, Key: command.Key, Write: write}
+	outcome, err := machine.GetOutcome(s.host.DB(), outcomeRequest)
+	if (err != nil) || (outcome.Kind != protocol.OutcomeKind_OUTCOME_KIND_UNRECORDED) {
+		return false
+	}
+	if command.GetDelete() == nil {
+		return true
+	}
+	current, err := machine.Lookup(s.host.DB(), &protocol.LookupRequest{BucketId: command.BucketId, Key: command.Key})
+	return (err != nil) || !command.GetDelete().Condition.IsMet(current.Object)
 }
 
 // waitForSpace delays the retry of a write that found no space. A server that is opening or closing does not retry.

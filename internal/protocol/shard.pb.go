@@ -1268,8 +1268,10 @@ func (x *ExtendRead) GetAccessKeyEpoch() uint64 {
 
 // AbortAttempts aborts each attempt that has not been accepted.
 type AbortAttempts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AttemptIds    [][]byte               `protobuf:"bytes,1,rep,name=attempt_ids,json=attemptIds,proto3" json:"attempt_ids,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	AttemptIds [][]byte               `protobuf:"bytes,1,rep,name=attempt_ids,json=attemptIds,proto3" json:"attempt_ids,omitempty"`
+	// The leader sets it. From Revision2, the shard then records ranges of issue times instead of rows.
+	IsDiskFull    bool `protobuf:"varint,2,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1309,6 +1311,13 @@ func (x *AbortAttempts) GetAttemptIds() [][]byte {
 		return x.AttemptIds
 	}
 	return nil
+}
+
+func (x *AbortAttempts) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
+	}
+	return false
 }
 
 // ReplaceFragments moves fragments of a stripe to copies staged under attempt_id,
@@ -2262,10 +2271,12 @@ const file_shard_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x04R\x06length\x12(\n" +
-	"\x10access_key_epoch\x18\x04 \x01(\x04R\x0eaccessKeyEpoch\"0\n" +
+	"\x10access_key_epoch\x18\x04 \x01(\x04R\x0eaccessKeyEpoch\"R\n" +
 	"\rAbortAttempts\x12\x1f\n" +
 	"\vattempt_ids\x18\x01 \x03(\fR\n" +
-	"attemptIds\"\xa4\x01\n" +
+	"attemptIds\x12 \n" +
+	"\fis_disk_full\x18\x02 \x01(\bR\n" +
+	"isDiskFull\"\xa4\x01\n" +
 	"\x10ReplaceFragments\x12+\n" +
 	"\bexpected\x18\x01 \x01(\v2\x0f.cpstore.StripeR\bexpected\x12\x1d\n" +
 	"\n" +

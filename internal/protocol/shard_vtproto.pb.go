@@ -513,6 +513,7 @@ func (m *AbortAttempts) CloneVT() *AbortAttempts {
 		return (*AbortAttempts)(nil)
 	}
 	r := new(AbortAttempts)
+	r.IsDiskFull = m.IsDiskFull
 	if rhs := m.AttemptIds; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1743,6 +1744,9 @@ func (this *AbortAttempts) EqualVT(that *AbortAttempts) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.IsDiskFull != that.IsDiskFull {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3408,6 +3412,16 @@ func (m *AbortAttempts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDiskFull {
+		i--
+		if m.IsDiskFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.AttemptIds) > 0 {
 		for iNdEx := len(m.AttemptIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.AttemptIds[iNdEx])
@@ -4814,6 +4828,9 @@ func (m *AbortAttempts) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsDiskFull {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7933,6 +7950,26 @@ func (m *AbortAttempts) UnmarshalVT(dAtA []byte) error {
 			m.AttemptIds = append(m.AttemptIds, make([]byte, postIndex-iNdEx))
 			copy(m.AttemptIds[len(m.AttemptIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,8 @@ package metadata_test
 import (
 	"crypto/rand"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -143,4 +145,52 @@ func TestMetadataDisksThatFillInTurnFailNoRead(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWritesThatFreeNothingCannotExhaustTheReserve(t *testing.T) {
+	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+		f.fillMetadataDisks()
+		f.setFreeBytes(1<<20, f.listMetadataNodes()...)
+		time.Sleep(5 * time.Second)
+		_, err := f.store.Delete(t.Context(), bucketName, "absent", client.DeleteOptions{})
+		require.ErrorContains(t, err, "metadata disks")
+		_, err = f.store.Resolve(t.Context(), bucketName, "absent", client.NewWriteID())
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+		require.ErrorContains(t, err, "metadata disks")
+
+		key := slices.Collect(maps.Keys(f.contents))[0]
+		options := client.DeleteOptions{Identity: client.Identity{WriteID: client.NewWriteID()}}
+		for range 2 {
+			_, err = f.store.Delete(t.Context(), bucketName, key, options)
+			require.NoError(t, err)
+		}
+		outcome, err := f.store.Resolve(t.Context(), bucketName, key, options.WriteID)
+		require.NoError(t, err)
+		require.Equal(t, client.OutcomeCommitted, outcome.Kind)
+	})
+}
+
+func TestRefusedPutsStopStagingAndAreReclaimed(t *testing.T) {
+	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+		const putCount = 500
+		f.fillMetadataDisks()
+		f.setFreeBytes(2<<20, f.listMetadataNodes()...)
+		time.Sleep(5 * time.Second)
+		for range putCount {
+			_, err := f.putContent("refused", make([]byte, 8<<10), client.PutOptions{})
+			require.ErrorIs(t, err, client.ErrUnavailable)
+			require.ErrorContains(t, err, "metadata disks")
+		}
+		require.Positive(t, f.countFragments())
+		require.Less(t, f.countFragments(), putCount/10)
+		time.Sleep(time.Minute)
+		require.Zero(t, f.countFragments())
+	})
+}
+
+func (f *fixture) countFragments() (count int) {
+	for _, node := range f.ListNodes(config.RoleStorage) {
+		count += int(f.readMetric(node, "cpstore_storage_fragments"))
+	}
+	return count
 }

@@ -17,8 +17,6 @@ const (
 	slackMemTableCount = 8
 	// compactionMemTableCount exceeds the size of L0 plus the base level, the input of the largest compaction.
 	compactionMemTableCount = 64
-	// reclaimInterval separates the passes of compactWhileFull.
-	reclaimInterval = 10 * time.Second
 )
 
 // Space describes the file system of a host. Its zero value means that it is not known.
@@ -26,6 +24,8 @@ type Space struct {
 	CapacityBytes uint64
 	// AvailableBytes is what is free beyond the reserve.
 	AvailableBytes uint64
+	// IsSlackLow is set once writes have used half of the reserve's slack.
+	IsSlackLow bool
 	// canCompact is set if the output of the largest compaction fits, after deletes have doubled its input.
 	canCompact bool
 }
@@ -44,6 +44,7 @@ func computeSpace(usage vfs.DiskUsage, metrics *pebble.Metrics, memTableBytes ui
 	return Space{
 		CapacityBytes:  usage.TotalBytes,
 		AvailableBytes: usage.AvailBytes - min(reserveBytes, usage.AvailBytes),
+		IsSlackLow:     usage.AvailBytes < reserveBytes-slackBytes/2,
 		canCompact:     usage.AvailBytes > slackBytes/2+unflushedBytes+min(compactionBytes, storeBytes/2),
 	}
 }
@@ -114,25 +115,5 @@ func (l *eventLoop) reportLogGrowth() {
 	if (stepBytes > 0) && (l.log.AppendedBytes()-l.reportedLogBytes > stepBytes) {
 		l.reportedLogBytes = l.log.AppendedBytes()
 		async.Notify(l.host.logGrowth)
-	}
-}
-
-// compactWhileFull returns the space of deleted rows, one group at a time, until the host closes. Pebble would
-// compact only after further writes, which are being refused.
-func (h *Host) compactWhileFull() {
-	for async.Sleep(h.ctx, reclaimInterval) == nil {
-		for groupID := range *h.groups.Load() {
-			space := h.GetSpace()
-			if !space.IsFull() || !space.canCompact {
-				break
-			}
-			startTime := time.Now()
-			span := getGroupSpan(groupID)
-			// An I/O error also reaches the event listener, which fails the host.
-			_ = h.db.Compact(h.ctx, span.Start, span.End, false)
-			if async.Sleep(h.ctx, time.Since(startTime)) != nil {
-				return
-			}
-		}
 	}
 }

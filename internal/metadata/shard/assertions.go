@@ -76,7 +76,7 @@ func (c *checker) checkOutcome(key rowKey, value []byte) {
 
 func (c *checker) checkDeletes(diskID uint32, fragmentIDs []byte) {
 	for id := range slices.Chunk(fragmentIDs, protocol.FragmentIDSize) {
-		verdict := c.computeVerdict(diskID, protocol.FragmentID(id), c.transaction.state.GetHorizonUnixMs)
+		verdict := c.computeVerdict(diskID, protocol.FragmentID(id), func() *row.State { return c.transaction.state })
 		c.assert(verdict == protocol.Verdict_VERDICT_DEAD,
 			"fragment %x on disk %d is queued for deletion with verdict %s", id, diskID, verdict)
 	}

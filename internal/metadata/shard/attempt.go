@@ -12,7 +12,7 @@ import (
 )
 
 // An attempt is accepted while it has a row in tableAttempts. Without one, it is
-// dead if it has a row in tableDeadAttempts or is below the horizon, and pending
+// dead if it has a row in tableDeadAttempts or its issue time is fenced, and pending
 // otherwise. The only transitions are from pending to accepted, and to dead.
 
 // getAttempt returns the row of an accepted attempt, or nil.
@@ -59,7 +59,7 @@ func (r *reader) hasDeadRow(attemptID []byte) bool {
 
 // isAttemptPending is the abort fence.
 func (t *transaction) isAttemptPending(attemptID []byte) bool {
-	if decodeUnixMilli(attemptID) < t.state.HorizonUnixMs {
+	if isIssueTimeFenced(t.state, decodeUnixMilli(attemptID)) {
 		return false
 	}
 	return !t.recentAttempts.mayHaveRow(attemptID) || (!t.getRow(t.makeAttemptKey(attemptID), nil) && !t.hasDeadRow(attemptID))
@@ -171,25 +171,27 @@ func (s *Shard) GetVerdicts(db *pebble.DB, diskID uint32, fragmentIDs []protocol
 	if !slices.Contains(verdicts, protocol.Verdict_VERDICT_PENDING) {
 		return verdicts, nil
 	}
-	// The horizon comes from the same snapshot as the absence of a row, so a
+	// The state comes from the same snapshot as the absence of a row, so a
 	// replica whose rows are being removed answers pending, not dead.
 	return runSnapshotQuery(s, db, func(r *reader) ([]protocol.Verdict, error) {
-		getHorizon := sync.OnceValue(func() int64 { return r.readState().HorizonUnixMs })
+		getState := sync.OnceValue(r.readState)
 		for index, verdict := range verdicts {
 			if verdict == protocol.Verdict_VERDICT_PENDING {
-				verdicts[index] = r.computeVerdict(diskID, fragmentIDs[index], getHorizon)
+				verdicts[index] = r.computeVerdict(diskID, fragmentIDs[index], getState)
 			}
 		}
 		return verdicts, nil
 	})
 }
 
-func (r *reader) computeVerdict(diskID uint32, fragmentID protocol.FragmentID, getHorizon func() int64) protocol.Verdict {
+func (r *reader) computeVerdict(
+	diskID uint32, fragmentID protocol.FragmentID, getState func() *row.State,
+) protocol.Verdict {
 	attemptID := fragmentID.AttemptID()
 	switch attempt := r.findOwner(attemptID[:]); {
 	case isCopyRetained(attempt, diskID, fragmentID):
 		return protocol.Verdict_VERDICT_KEEP
-	case attempt != nil || r.hasDeadRow(attemptID[:]) || attemptID.UnixMilli() < getHorizon():
+	case attempt != nil || r.hasDeadRow(attemptID[:]) || isIssueTimeFenced(getState(), attemptID.UnixMilli()):
 		return protocol.Verdict_VERDICT_DEAD
 	}
 	return protocol.Verdict_VERDICT_PENDING

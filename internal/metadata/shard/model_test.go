@@ -311,7 +311,9 @@ func (m *model) listActions() map[string]func() {
 		},
 		"abortAttempt": func() {
 			attemptID := drawElement(m, "copy", m.staged).fragmentID.AttemptID()
-			m.sendCommand(newAbortAttempt(attemptID[:]))
+			abort := newAbortAttempt(attemptID[:])
+			abort.GetAbortAttempts().IsDiskFull = rapid.Bool().Draw(m.rapidT, "isDiskFull")
+			m.sendCommand(abort)
 		},
 		"createUpload": func() {
 			upload := &modelUpload{key: m.drawKey(), id: m.newUUID()}

@@ -231,9 +231,7 @@ func (t *transaction) dispatchCommand() *protocol.Error {
 	case *protocol.Command_UnsealBucket:
 		t.applyUnsealBucket(operation.UnsealBucket.Generation)
 	case *protocol.Command_AbortAttempts:
-		for _, attemptID := range operation.AbortAttempts.AttemptIds {
-			t.abortAttempt(attemptID)
-		}
+		t.applyAbortAttempts(operation.AbortAttempts)
 	case *protocol.Command_Tick:
 		t.applyTick(operation.Tick)
 	case *protocol.Command_FenceDisks:

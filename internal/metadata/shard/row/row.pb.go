@@ -55,8 +55,10 @@ type State struct {
 	// the first indexed_partition_count partitions. Both are empty otherwise.
 	IndexBatchEnd         []byte `protobuf:"bytes,41,opt,name=index_batch_end,json=indexBatchEnd,proto3" json:"index_batch_end,omitempty"`
 	IndexedPartitionCount uint32 `protobuf:"varint,42,opt,name=indexed_partition_count,json=indexedPartitionCount,proto3" json:"indexed_partition_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Sorted and disjoint. An attempt that was issued within one of them is dead unless it is accepted.
+	AbortedRanges []*TimeRange `protobuf:"bytes,50,rep,name=aborted_ranges,json=abortedRanges,proto3" json:"aborted_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -215,6 +217,66 @@ func (x *State) GetIndexedPartitionCount() uint32 {
 	return 0
 }
 
+func (x *State) GetAbortedRanges() []*TimeRange {
+	if x != nil {
+		return x.AbortedRanges
+	}
+	return nil
+}
+
+// TimeRange includes both of its ends.
+type TimeRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstUnixMs   int64                  `protobuf:"varint,1,opt,name=first_unix_ms,json=firstUnixMs,proto3" json:"first_unix_ms,omitempty"`
+	LastUnixMs    int64                  `protobuf:"varint,2,opt,name=last_unix_ms,json=lastUnixMs,proto3" json:"last_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeRange) Reset() {
+	*x = TimeRange{}
+	mi := &file_row_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeRange) ProtoMessage() {}
+
+func (x *TimeRange) ProtoReflect() protoreflect.Message {
+	mi := &file_row_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeRange.ProtoReflect.Descriptor instead.
+func (*TimeRange) Descriptor() ([]byte, []int) {
+	return file_row_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TimeRange) GetFirstUnixMs() int64 {
+	if x != nil {
+		return x.FirstUnixMs
+	}
+	return 0
+}
+
+func (x *TimeRange) GetLastUnixMs() int64 {
+	if x != nil {
+		return x.LastUnixMs
+	}
+	return 0
+}
+
 // ClockWindow holds the lowest offset, clock_unix_ms minus shard_time_ms, in each of two consecutive periods.
 // A period lasts for write_id_retention of shard time.
 type ClockWindow struct {
@@ -231,7 +293,7 @@ type ClockWindow struct {
 
 func (x *ClockWindow) Reset() {
 	*x = ClockWindow{}
-	mi := &file_row_proto_msgTypes[1]
+	mi := &file_row_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +305,7 @@ func (x *ClockWindow) String() string {
 func (*ClockWindow) ProtoMessage() {}
 
 func (x *ClockWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[1]
+	mi := &file_row_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +318,7 @@ func (x *ClockWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockWindow.ProtoReflect.Descriptor instead.
 func (*ClockWindow) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{1}
+	return file_row_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ClockWindow) GetStartMs() uint64 {
@@ -300,7 +362,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_row_proto_msgTypes[2]
+	mi := &file_row_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +374,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[2]
+	mi := &file_row_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +387,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{2}
+	return file_row_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Cursor) GetProcessed() []byte {
@@ -360,7 +422,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_row_proto_msgTypes[3]
+	mi := &file_row_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +434,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[3]
+	mi := &file_row_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +447,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{3}
+	return file_row_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Bucket) GetObjectCount() uint64 {
@@ -452,7 +514,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_row_proto_msgTypes[4]
+	mi := &file_row_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +526,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[4]
+	mi := &file_row_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +539,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{4}
+	return file_row_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Version) GetObject() *protocol.Object {
@@ -533,7 +595,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_row_proto_msgTypes[5]
+	mi := &file_row_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +607,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[5]
+	mi := &file_row_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +620,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{5}
+	return file_row_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Attempt) GetStripe() *protocol.Stripe {
@@ -607,7 +669,7 @@ type IndexedFragment struct {
 
 func (x *IndexedFragment) Reset() {
 	*x = IndexedFragment{}
-	mi := &file_row_proto_msgTypes[6]
+	mi := &file_row_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +681,7 @@ func (x *IndexedFragment) String() string {
 func (*IndexedFragment) ProtoMessage() {}
 
 func (x *IndexedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[6]
+	mi := &file_row_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +694,7 @@ func (x *IndexedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexedFragment.ProtoReflect.Descriptor instead.
 func (*IndexedFragment) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{6}
+	return file_row_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IndexedFragment) GetDiskId() uint32 {
@@ -660,7 +722,7 @@ type DiskAudit struct {
 
 func (x *DiskAudit) Reset() {
 	*x = DiskAudit{}
-	mi := &file_row_proto_msgTypes[7]
+	mi := &file_row_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +734,7 @@ func (x *DiskAudit) String() string {
 func (*DiskAudit) ProtoMessage() {}
 
 func (x *DiskAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[7]
+	mi := &file_row_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +747,7 @@ func (x *DiskAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskAudit.ProtoReflect.Descriptor instead.
 func (*DiskAudit) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{7}
+	return file_row_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DiskAudit) GetOpenCount() uint64 {
@@ -714,7 +776,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_row_proto_msgTypes[8]
+	mi := &file_row_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +788,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[8]
+	mi := &file_row_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +801,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{8}
+	return file_row_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Copy) GetFragmentId() []byte {
@@ -776,7 +838,7 @@ type Garbage struct {
 
 func (x *Garbage) Reset() {
 	*x = Garbage{}
-	mi := &file_row_proto_msgTypes[9]
+	mi := &file_row_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +850,7 @@ func (x *Garbage) String() string {
 func (*Garbage) ProtoMessage() {}
 
 func (x *Garbage) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[9]
+	mi := &file_row_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +863,7 @@ func (x *Garbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Garbage.ProtoReflect.Descriptor instead.
 func (*Garbage) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{9}
+	return file_row_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Garbage) GetVersion() *Version {
@@ -837,7 +899,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_row_proto_msgTypes[10]
+	mi := &file_row_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +911,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[10]
+	mi := &file_row_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +924,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{10}
+	return file_row_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outcome) GetOutcome() *protocol.Outcome {
@@ -900,7 +962,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_row_proto_msgTypes[11]
+	mi := &file_row_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +974,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[11]
+	mi := &file_row_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +987,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{11}
+	return file_row_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Upload) GetUpload() *protocol.Upload {
@@ -970,7 +1032,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_row_proto_msgTypes[12]
+	mi := &file_row_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1044,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[12]
+	mi := &file_row_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1057,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{12}
+	return file_row_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -1041,7 +1103,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_row_proto_msgTypes[13]
+	mi := &file_row_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1115,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[13]
+	mi := &file_row_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1128,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{13}
+	return file_row_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Timer) GetBucketId() uint32 {
@@ -1114,7 +1176,7 @@ type ClosedUpload struct {
 
 func (x *ClosedUpload) Reset() {
 	*x = ClosedUpload{}
-	mi := &file_row_proto_msgTypes[14]
+	mi := &file_row_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1188,7 @@ func (x *ClosedUpload) String() string {
 func (*ClosedUpload) ProtoMessage() {}
 
 func (x *ClosedUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[14]
+	mi := &file_row_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1201,7 @@ func (x *ClosedUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedUpload.ProtoReflect.Descriptor instead.
 func (*ClosedUpload) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{14}
+	return file_row_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClosedUpload) GetIsAborted() bool {
@@ -1153,7 +1215,7 @@ var File_row_proto protoreflect.FileDescriptor
 
 const file_row_proto_rawDesc = "" +
 	"\n" +
-	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\"\xef\x05\n" +
+	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\"\xae\x06\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1174,7 +1236,12 @@ const file_row_proto_rawDesc = "" +
 	"\x13min_placement_epoch\x18\x1e \x01(\x04R\x11minPlacementEpoch\x12'\n" +
 	"\x0findex_watermark\x18( \x01(\fR\x0eindexWatermark\x12&\n" +
 	"\x0findex_batch_end\x18) \x01(\fR\rindexBatchEnd\x126\n" +
-	"\x17indexed_partition_count\x18* \x01(\rR\x15indexedPartitionCount\"\xb1\x01\n" +
+	"\x17indexed_partition_count\x18* \x01(\rR\x15indexedPartitionCount\x12=\n" +
+	"\x0eaborted_ranges\x182 \x03(\v2\x16.cpstore.row.TimeRangeR\rabortedRanges\"Q\n" +
+	"\tTimeRange\x12\"\n" +
+	"\rfirst_unix_ms\x18\x01 \x01(\x03R\vfirstUnixMs\x12 \n" +
+	"\flast_unix_ms\x18\x02 \x01(\x03R\n" +
+	"lastUnixMs\"\xb1\x01\n" +
 	"\vClockWindow\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x04R\astartMs\x12\"\n" +
 	"\rmin_offset_ms\x18\x02 \x01(\x03R\vminOffsetMs\x123\n" +
@@ -1262,44 +1329,46 @@ func file_row_proto_rawDescGZIP() []byte {
 	return file_row_proto_rawDescData
 }
 
-var file_row_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_row_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_row_proto_goTypes = []any{
 	(*State)(nil),            // 0: cpstore.row.State
-	(*ClockWindow)(nil),      // 1: cpstore.row.ClockWindow
-	(*Cursor)(nil),           // 2: cpstore.row.Cursor
-	(*Bucket)(nil),           // 3: cpstore.row.Bucket
-	(*Version)(nil),          // 4: cpstore.row.Version
-	(*Attempt)(nil),          // 5: cpstore.row.Attempt
-	(*IndexedFragment)(nil),  // 6: cpstore.row.IndexedFragment
-	(*DiskAudit)(nil),        // 7: cpstore.row.DiskAudit
-	(*Copy)(nil),             // 8: cpstore.row.Copy
-	(*Garbage)(nil),          // 9: cpstore.row.Garbage
-	(*Outcome)(nil),          // 10: cpstore.row.Outcome
-	(*Upload)(nil),           // 11: cpstore.row.Upload
-	(*Part)(nil),             // 12: cpstore.row.Part
-	(*Timer)(nil),            // 13: cpstore.row.Timer
-	(*ClosedUpload)(nil),     // 14: cpstore.row.ClosedUpload
-	(*protocol.Object)(nil),  // 15: cpstore.Object
-	(*protocol.Stripe)(nil),  // 16: cpstore.Stripe
-	(*protocol.Outcome)(nil), // 17: cpstore.Outcome
-	(*protocol.Upload)(nil),  // 18: cpstore.Upload
+	(*TimeRange)(nil),        // 1: cpstore.row.TimeRange
+	(*ClockWindow)(nil),      // 2: cpstore.row.ClockWindow
+	(*Cursor)(nil),           // 3: cpstore.row.Cursor
+	(*Bucket)(nil),           // 4: cpstore.row.Bucket
+	(*Version)(nil),          // 5: cpstore.row.Version
+	(*Attempt)(nil),          // 6: cpstore.row.Attempt
+	(*IndexedFragment)(nil),  // 7: cpstore.row.IndexedFragment
+	(*DiskAudit)(nil),        // 8: cpstore.row.DiskAudit
+	(*Copy)(nil),             // 9: cpstore.row.Copy
+	(*Garbage)(nil),          // 10: cpstore.row.Garbage
+	(*Outcome)(nil),          // 11: cpstore.row.Outcome
+	(*Upload)(nil),           // 12: cpstore.row.Upload
+	(*Part)(nil),             // 13: cpstore.row.Part
+	(*Timer)(nil),            // 14: cpstore.row.Timer
+	(*ClosedUpload)(nil),     // 15: cpstore.row.ClosedUpload
+	(*protocol.Object)(nil),  // 16: cpstore.Object
+	(*protocol.Stripe)(nil),  // 17: cpstore.Stripe
+	(*protocol.Outcome)(nil), // 18: cpstore.Outcome
+	(*protocol.Upload)(nil),  // 19: cpstore.Upload
 }
 var file_row_proto_depIdxs = []int32{
-	2,  // 0: cpstore.row.State.cursors:type_name -> cpstore.row.Cursor
-	1,  // 1: cpstore.row.State.clock_window:type_name -> cpstore.row.ClockWindow
-	15, // 2: cpstore.row.Version.object:type_name -> cpstore.Object
-	16, // 3: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
-	16, // 4: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
-	8,  // 5: cpstore.row.Attempt.retired_copies:type_name -> cpstore.row.Copy
-	6,  // 6: cpstore.row.Attempt.indexed_fragments:type_name -> cpstore.row.IndexedFragment
-	4,  // 7: cpstore.row.Garbage.version:type_name -> cpstore.row.Version
-	17, // 8: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
-	18, // 9: cpstore.row.Upload.upload:type_name -> cpstore.Upload
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 0: cpstore.row.State.cursors:type_name -> cpstore.row.Cursor
+	2,  // 1: cpstore.row.State.clock_window:type_name -> cpstore.row.ClockWindow
+	1,  // 2: cpstore.row.State.aborted_ranges:type_name -> cpstore.row.TimeRange
+	16, // 3: cpstore.row.Version.object:type_name -> cpstore.Object
+	17, // 4: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
+	17, // 5: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
+	9,  // 6: cpstore.row.Attempt.retired_copies:type_name -> cpstore.row.Copy
+	7,  // 7: cpstore.row.Attempt.indexed_fragments:type_name -> cpstore.row.IndexedFragment
+	5,  // 8: cpstore.row.Garbage.version:type_name -> cpstore.row.Version
+	18, // 9: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
+	19, // 10: cpstore.row.Upload.upload:type_name -> cpstore.Upload
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_row_proto_init() }
@@ -1313,7 +1382,7 @@ func file_row_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_row_proto_rawDesc), len(file_row_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
