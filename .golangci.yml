@@ -6,7 +6,6 @@ run:
     - clients
     - devices
     - release
-    - soak
     - upgrade
 
 linters:
@@ -143,7 +142,7 @@ linters:
           deny:
             - pkg: github.com/curlew-genomics/cpstore/
         product:
-          files: ["!$test", "**/internal/**", "**/cmd/cpstore/**", "!**/internal/testing/**"]
+          files: ["!$test", "**/internal/**", "**/cmd/cpstore/**", "!**/internal/testing/**", "!**/tools/**"]
           deny:
             - pkg: github.com/curlew-genomics/cpstore/internal/testing
         # The shard state machine is deterministic, and Raft knows nothing about objects or connections.

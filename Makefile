@@ -1,10 +1,13 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-.PHONY: test-devices test-upgrade test-release compare demo dist build test test-race test-clients soak latency faults mutants lint generate
+.PHONY: tools test-devices test-upgrade test-release compare demo dist build test test-race test-clients soak latency faults mutants lint generate
 
 build:
 	CGO_ENABLED=0 go build -o bin/cpstore ./cmd/cpstore
+
+tools:
+	CGO_ENABLED=0 go build -C tools -o ../bin/ ./...
 
 demo: build
 	scripts/demo.sh bin/cpstore
@@ -23,6 +26,7 @@ dist:
 
 test:
 	go test -tags assertions -timeout 45m ./...
+	go test -C tools -tags assertions ./...
 
 # -cpu 1 avoids a ThreadSanitizer abort inside testing/synctest (golang/go#78156).
 test-race:
@@ -37,20 +41,20 @@ test-clients:
 	go test -tags clients -count 1 -timeout 20m ./test/clients
 
 # Measures cpstore beside MinIO and SeaweedFS; see docs/comparison.md. COMPARE_FLAGS=--help lists the flags.
-compare: build .tools/peers
-	go run ./tools/compare $(COMPARE_FLAGS)
+compare: build tools .tools/peers
+	bin/compare $(COMPARE_FLAGS)
 
 .tools/peers:
 	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --override-channels --channel conda-forge \
 		minio-server=2025.01.20.14.49.07 seaweedfs=4.18 s5cmd=2.3.0
 
 # Takes 21 minutes and 21 GB in TMPDIR. journal/tail-latency.md describes this target and the next.
-soak:
-	go test -tags soak -count 1 -timeout 45m -v ./test/soak
+soak: build tools
+	bin/soak
 
-# Takes about 30 minutes. BENCH selects benchmarks, as in BENCH=NoisyClient.
-latency:
-	go test ./test/latency -bench '$(or $(BENCH),.)' -timeout 60m
+# Takes about 45 minutes. BENCH selects benchmarks, as in BENCH=Target; bin/latency --help lists them.
+latency: build tools
+	bin/latency '$(BENCH)'
 
 # Runs the fault harness on real processes and in simulated time. docs/testing.md lists its variables.
 faults:
@@ -77,6 +81,7 @@ lint:
 	go vet ./...
 	for system in darwin windows; do GOOS=$$system go vet -trimpath ./cmd/cpstore ./internal/base/localfile || exit 1; done
 	$(GOLANGCI_LINT) run
+	cd tools && $(GOLANGCI_LINT) run
 
 # Requires protoc.
 generate:

@@ -32,5 +32,5 @@ fio)
 	;;
 esac
 shift
-go build -o bin/harddisks ./tools/harddisks
+make --silent tools
 exec bin/harddisks "${flags[@]}" "$@" -- "${arguments[@]}"

@@ -21,6 +21,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cli/devcluster"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/config/inventory"
+	"github.com/curlew-genomics/cpstore/tools/internal/modeldisk"
 )
 
 // experiment holds the flags and the volumes of one run.
@@ -32,9 +33,9 @@ type experiment struct {
 	evictionInterval                      time.Duration
 	hasNoFlashClass, runsFio              bool
 
-	hardDisks, flashDisks []*volume
+	hardDisks, flashDisks []*modeldisk.Volume
 	// volumesByServer is indexed by server name. A server's flash comes first.
-	volumesByServer map[string][]*volume
+	volumesByServer map[string][]*modeldisk.Volume
 }
 
 func main() {
@@ -83,13 +84,13 @@ func (e *experiment) runExperiment(ctx context.Context, arguments []string) erro
 		return err
 	}
 	e.planVolumes(directory)
-	err = e.forEachVolume((*volume).mountFileSystem)
+	err = e.forEachVolume((*modeldisk.Volume).MountFileSystem)
 	if err == nil && e.runsFio {
-		err = runInForeground(ctx, "fio", append([]string{"--directory", e.hardDisks[0].getMountPoint()}, arguments...))
+		err = runInForeground(ctx, "fio", append([]string{"--directory", e.hardDisks[0].GetMountPoint()}, arguments...))
 	} else if err == nil {
 		err = e.runBenchmark(ctx, filepath.Join(directory, "cluster"), arguments)
 	}
-	releaseErr := e.forEachVolume((*volume).releaseResources)
+	releaseErr := e.forEachVolume((*modeldisk.Volume).ReleaseResources)
 	if releaseErr != nil {
 		return errors.Join(err, releaseErr)
 	}
@@ -97,11 +98,11 @@ func (e *experiment) runExperiment(ctx context.Context, arguments []string) erro
 }
 
 func (e *experiment) planVolumes(directory string) {
-	e.volumesByServer = map[string][]*volume{}
+	e.volumesByServer = map[string][]*modeldisk.Volume{}
 	for serverIndex := range e.cluster.StorageNodeCount {
 		name := fmt.Sprintf("%s-%d", config.RoleStorage, serverIndex+1)
-		addVolume := func(diskName string, size config.ByteCount, model *diskModel) *volume {
-			added := &volume{directory: filepath.Join(directory, name, diskName), sizeBytes: int64(size), model: model}
+		addVolume := func(diskName string, size config.ByteCount, model *modeldisk.Model) *modeldisk.Volume {
+			added := &modeldisk.Volume{Directory: filepath.Join(directory, name, diskName), SizeBytes: int64(size), Model: model}
 			e.volumesByServer[name] = append(e.volumesByServer[name], added)
 			return added
 		}
@@ -109,12 +110,12 @@ func (e *experiment) planVolumes(directory string) {
 			e.flashDisks = append(e.flashDisks, addVolume("flash", e.flashSize, nil))
 		}
 		for diskIndex := range e.hardDiskCount {
-			e.hardDisks = append(e.hardDisks, addVolume(fmt.Sprint("hdd-", diskIndex+1), e.hardDiskSize, &diskModel{}))
+			e.hardDisks = append(e.hardDisks, addVolume(fmt.Sprint("hdd-", diskIndex+1), e.hardDiskSize, modeldisk.NewHardDisk()))
 		}
 	}
 }
 
-func (e *experiment) forEachVolume(action func(*volume) error) error {
+func (e *experiment) forEachVolume(action func(*modeldisk.Volume) error) error {
 	var group errgroup.Group
 	for _, v := range slices.Concat(e.flashDisks, e.hardDisks) {
 		group.Go(func() error { return action(v) })
@@ -124,19 +125,23 @@ func (e *experiment) forEachVolume(action func(*volume) error) error {
 
 func (e *experiment) configureServer(server *config.Server) {
 	for _, v := range e.volumesByServer[server.Name] {
-		server.Disks = append(server.Disks, v.getMountPoint())
+		server.Disks = append(server.Disks, v.GetMountPoint())
 	}
 	if e.hasNoFlashClass && len(server.Disks) > 0 {
 		server.DiskClasses = map[string]string{server.Disks[0]: "hdd"}
 	}
 }
 
-func (e *experiment) allocateBallast(v *volume) (err error) {
-	if v.model == nil && e.flashBallast > 0 {
-		path := filepath.Join(v.getMountPoint(), "occupied")
-		_, err = runCommand("fallocate", "--length", fmt.Sprint(uint64(e.flashBallast)), path)
+func (e *experiment) allocateBallast(v *modeldisk.Volume) error {
+	if (v.Model != nil) || (e.flashBallast == 0) {
+		return nil
 	}
-	return err
+	file, err := os.Create(filepath.Join(v.GetMountPoint(), "occupied"))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return os.NewSyscallError("fallocate", syscall.Fallocate(int(file.Fd()), 0, 0, int64(e.flashBallast)))
 }
 
 func (e *experiment) runBenchmark(ctx context.Context, directory string, arguments []string) error {
@@ -155,9 +160,9 @@ func (e *experiment) runBenchmark(ctx context.Context, directory string, argumen
 	monitors.Go(func() error { return reportUsage(ctx, "hdd", e.hardDisks) })
 	monitors.Go(func() error { return reportUsage(ctx, "flash", e.flashDisks) })
 	monitors.Go(func() error {
-		return e.forEachVolume(func(v *volume) error {
+		return e.forEachVolume(func(v *modeldisk.Volume) error {
 			for e.evictionInterval > 0 && async.Sleep(ctx, async.AddJitter(e.evictionInterval, 50, 150)) == nil {
-				v.evictSegments()
+				v.EvictSegments()
 			}
 			return nil
 		})

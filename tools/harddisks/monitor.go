@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/tools/internal/modeldisk"
 )
 
 const (
@@ -23,9 +24,9 @@ type usage struct {
 	usedBlocks, totalBlocks                            float64
 }
 
-func measureUsage(volumes []*volume) (total usage, _ error) {
+func measureUsage(volumes []*modeldisk.Volume) (total usage, _ error) {
 	for _, v := range volumes {
-		counters, err := os.ReadFile(v.getSysfsPath("stat"))
+		counters, err := os.ReadFile(v.GetSysfsPath("stat"))
 		if err != nil {
 			return total, err
 		}
@@ -37,7 +38,7 @@ func measureUsage(volumes []*volume) (total usage, _ error) {
 			return total, err
 		}
 		var space unix.Statfs_t
-		err = unix.Statfs(v.getMountPoint(), &space)
+		err = unix.Statfs(v.GetMountPoint(), &space)
 		if err != nil {
 			return total, err
 		}
@@ -47,15 +48,15 @@ func measureUsage(volumes []*volume) (total usage, _ error) {
 		total.writtenSectors += device.writtenSectors
 		total.usedBlocks += float64(space.Blocks - space.Bavail)
 		total.totalBlocks += float64(space.Blocks)
-		if v.model != nil {
-			total.busyTime += v.model.getBusyTime()
+		if v.Model != nil {
+			total.busyTime += v.Model.GetBusyTime()
 		}
 	}
 	return total, nil
 }
 
 // reportUsage prints the rates of a class of volumes to standard error until ctx ends.
-func reportUsage(ctx context.Context, className string, volumes []*volume) error {
+func reportUsage(ctx context.Context, className string, volumes []*modeldisk.Volume) error {
 	startedAt := time.Now()
 	previous, err := measureUsage(volumes)
 	for err == nil && len(volumes) > 0 && async.Sleep(ctx, reportInterval) == nil {
@@ -69,7 +70,7 @@ func reportUsage(ctx context.Context, className string, volumes []*volume) error
 			(current.writeCount-previous.writeCount)/seconds,
 			(current.writtenSectors-previous.writtenSectors)/sectorsPerMiB/seconds,
 			100*current.usedBlocks/current.totalBlocks)
-		if volumes[0].model != nil {
+		if volumes[0].Model != nil {
 			busySeconds := (current.busyTime - previous.busyTime).Seconds()
 			line += fmt.Sprintf(" %3.0f%% busy", 100*busySeconds/seconds/float64(len(volumes)))
 		}

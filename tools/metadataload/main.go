@@ -1,16 +1,13 @@
-// Package metadataload_test measures three metadata server processes without storage traffic:
-//
-//	go test ./test/metadataload -bench . -benchtime 1x -timeout 30m -args -keys 10000000
-package metadataload_test
+// Command metadataload measures three metadata server processes without storage traffic.
+package main
 
 import (
 	"bytes"
 	"cmp"
 	"context"
-	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +15,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +26,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
+	"github.com/curlew-genomics/cpstore/tools/internal/runner"
 )
 
 const (
@@ -39,13 +38,14 @@ const (
 )
 
 var (
-	keyCount     = flag.Int("keys", 200_000, "number of keys to load")
-	shardCount   = flag.Uint("shards", 256, "number of shards")
-	loadDuration = flag.Duration("load-duration", 10*time.Second, "duration of each timed load")
-	basePort     = flag.Int("base-port", 0, "first of the cluster's 100 ports; 0 reserves free ones")
+	keyCount     = pflag.Int("keys", 200_000, "number of keys to load")
+	shardCount   = pflag.Uint("shards", 256, "number of shards")
+	loadDuration = pflag.Duration("load-duration", 10*time.Second, "duration of each timed load")
+	casePattern  = pflag.String("cases", "", "regular expression that selects the cases, such as zipf or list")
+	basePort     = pflag.Int("base-port", 0, "first of the cluster's 100 ports; 0 reserves free ones")
 )
 
-func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
+func main() { runner.RunBenchmarks(runner.Benchmark{Name: "Metadata", F: benchmarkMetadata}) }
 
 type load struct {
 	cluster  *testcluster.Cluster
@@ -244,7 +244,17 @@ func (l *load) measureWakeUp(b *testing.B) {
 	reportLatencies(b, "", latencies)
 }
 
-func BenchmarkMetadata(b *testing.B) {
+// benchmarkMetadata loads the keys once, and runs the selected cases on them.
+func benchmarkMetadata(b *testing.B) {
+	selector, err := regexp.Compile(*casePattern)
+	require.NoError(b, err, "--cases")
+	caseCount := 0
+	runCase := func(name string, measure func(*testing.B)) {
+		if selector.MatchString(name) {
+			caseCount++
+			b.Run(name, measure)
+		}
+	}
 	startTime := time.Now()
 	l := &load{cluster: testcluster.Start(b, func(options *devcluster.Options) {
 		options.GatewayCount, options.StorageNodeCount, options.Settings.ShardCount = 0, 6, uint32(*shardCount)
@@ -270,12 +280,13 @@ func BenchmarkMetadata(b *testing.B) {
 		name string
 		pick keyPicker
 	}{{"zipf", newZipfPicker()}, {"uniform", pickUniformKey}} {
-		b.Run(keys.name+"-target", func(b *testing.B) { l.runTimedLoad(b, keys.pick, stream{4096, 80_000}, stream{4096, 300_000}) })
-		b.Run(keys.name+"-mixed", func(b *testing.B) { l.runTimedLoad(b, keys.pick, saturating, saturating) })
-		b.Run(keys.name+"-lookups", func(b *testing.B) { l.runTimedLoad(b, keys.pick, stream{}, saturating) })
-		b.Run(keys.name+"-commits", func(b *testing.B) { l.runTimedLoad(b, keys.pick, saturating, stream{}) })
+		runCase(keys.name+"-target", func(b *testing.B) { l.runTimedLoad(b, keys.pick, stream{4096, 80_000}, stream{4096, 300_000}) })
+		runCase(keys.name+"-mixed", func(b *testing.B) { l.runTimedLoad(b, keys.pick, saturating, saturating) })
+		runCase(keys.name+"-lookups", func(b *testing.B) { l.runTimedLoad(b, keys.pick, stream{}, saturating) })
+		runCase(keys.name+"-commits", func(b *testing.B) { l.runTimedLoad(b, keys.pick, saturating, stream{}) })
 	}
-	b.Run("list", func(b *testing.B) { l.measureListing(b, "", 1) })
-	b.Run("list-prefixes", func(b *testing.B) { l.measureListing(b, "/", filesPerRun) })
-	b.Run("wake-up", l.measureWakeUp)
+	runCase("list", func(b *testing.B) { l.measureListing(b, "", 1) })
+	runCase("list-prefixes", func(b *testing.B) { l.measureListing(b, "/", filesPerRun) })
+	runCase("wake-up", l.measureWakeUp)
+	require.Positive(b, caseCount, "number of cases that match --cases %q", *casePattern)
 }

@@ -1,31 +1,29 @@
-//go:build soak
-
-// Package soak runs a cluster of real processes at the default timers, under load and with writers that are killed.
+// Command soak runs a cluster of real processes at the default timers, under load and with writers that are killed.
 // It checks when the space of aborted writes returns, and that memory and disk usage level off.
-package soak
+package main
 
 import (
 	"bytes"
 	"encoding/json"
-	"flag"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/bench"
 	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
+	"github.com/curlew-genomics/cpstore/tools/internal/runner"
 )
 
 var (
-	duration = flag.Duration("soak.duration", 20*time.Minute, "how long the load lasts, at least 15m")
-	rate     = flag.Int("soak.rate", 1500, "operations per second; 1,500 need about 21 GB in TMPDIR")
+	duration = pflag.Duration("duration", 20*time.Minute, "how long the load lasts, at least 15m")
+	rate     = pflag.Int("rate", 1500, "operations per second; 1,500 need about 21 GB in TMPDIR")
 )
 
 const (
@@ -44,7 +42,7 @@ const (
 
 var roles = []string{"metadata", "storage", "gateway"}
 
-func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
+func main() { runner.RunBenchmarks(runner.Benchmark{Name: "Soak", F: benchmarkSoak}) }
 
 // abortedWrite is a write whose client died or gave up before the commit.
 type abortedWrite struct {
@@ -55,7 +53,7 @@ type abortedWrite struct {
 }
 
 type soakRun struct {
-	t       *testing.T
+	b       *testing.B
 	cluster *testcluster.Cluster
 	client  *client.Client
 	tracker pageTracker
@@ -64,18 +62,18 @@ type soakRun struct {
 	usages map[string][]int64
 }
 
-func TestAbortedSpaceReturnsAndUsageLevelsOff(t *testing.T) {
-	require.GreaterOrEqual(t, *duration, promisedDelay)
-	cluster := testcluster.Start(t, nil)
+func benchmarkSoak(b *testing.B) {
+	require.GreaterOrEqual(b, *duration, promisedDelay)
+	cluster := testcluster.Start(b, nil)
 	cluster.RunSuccessfully("bucket", "create", bucket)
-	run := &soakRun{t: t, cluster: cluster, client: cluster.NewClient(), usages: map[string][]int64{}, tracker: pageTracker{
+	run := &soakRun{b: b, cluster: cluster, client: cluster.NewClient(), usages: map[string][]int64{}, tracker: pageTracker{
 		segmentPattern: filepath.Join(cluster.Directory, "data", "storage-*", "*", "segments", "*"),
 		segments:       map[string]*segmentState{}, writes: map[int]pageHistory{},
 	}}
 	var output bytes.Buffer
 	load := cluster.NewCommand("bench", "--json", "--keep", "--workload", "peak", "--rate", fmt.Sprint(*rate), "--duration", duration.String())
 	load.Stdout = &output
-	require.NoError(t, load.Start())
+	require.NoError(b, load.Start())
 
 	fmt.Println("| Minute | Storage disks, MiB | Tracked aborted, MiB | Metadata disks, MiB | Largest RSS, MiB: metadata | storage | gateway |")
 	start, minute := time.Now(), 0
@@ -85,7 +83,7 @@ func TestAbortedSpaceReturnsAndUsageLevelsOff(t *testing.T) {
 		if isAborting {
 			run.abandonSmallWrite()
 		}
-		require.NoError(t, run.tracker.poll())
+		require.NoError(b, run.tracker.poll())
 		if time.Since(start) >= time.Duration(minute)*time.Minute {
 			if isAborting {
 				run.killStreamWrite()
@@ -95,15 +93,15 @@ func TestAbortedSpaceReturnsAndUsageLevelsOff(t *testing.T) {
 		}
 	}
 	for ; run.tracker.getAllocatedBytes() > 0 && time.Since(start) < *duration-targetDelay+promisedDelay; time.Sleep(pollInterval) {
-		require.NoError(t, run.tracker.poll())
+		require.NoError(b, run.tracker.poll())
 	}
-	require.NoError(t, load.Wait(), output.String())
+	require.NoError(b, load.Wait(), output.String())
 	var result bench.Result
-	require.NoError(t, json.Unmarshal(output.Bytes(), &result))
+	require.NoError(b, json.Unmarshal(output.Bytes(), &result))
 	fmt.Printf("load: %.0f ops/s, put p99 %.1f ms, get p99 %.1f ms, %d abandoned puts, %d errors, %d violations\n", result.OpsPerSecond,
 		result.PutP99Ms, result.GetP99Ms, result.Operations["abandoned_put"].Count, result.ErrorCount, result.ViolationCount)
-	assert.Empty(t, result.Errors)
-	assert.Empty(t, result.Refusals)
+	assert.Empty(b, result.Errors)
+	assert.Empty(b, result.Refusals)
 	run.checkDelays("abandoned 64 KiB puts", false)
 	run.checkDelays("killed streaming puts", true)
 	run.checkGrowth()
@@ -116,8 +114,8 @@ func (r *soakRun) abandonSmallWrite() {
 	// The object is coded 2+2.
 	r.writes = append(r.writes, abortedWrite{startedAt: time.Now(), minStoredBytes: 2 * smallWriteBytes})
 	content := bytes.NewReader(newMarkedContent(writeIndex, smallWriteBytes))
-	_, err := r.client.Stage(r.t.Context(), bucket, fmt.Sprint(writeIndex), content, client.PutOptions{Size: smallWriteBytes})
-	require.NoError(r.t, err)
+	_, err := r.client.Stage(r.b.Context(), bucket, fmt.Sprint(writeIndex), content, client.PutOptions{Size: smallWriteBytes})
+	require.NoError(r.b, err)
 }
 
 // killStreamWrite sends SIGKILL to a `put -` that has stored several stripes.
@@ -126,15 +124,15 @@ func (r *soakRun) killStreamWrite() {
 	r.writes = append(r.writes, abortedWrite{startedAt: time.Now(), minStoredBytes: streamWriteBytes, isStream: true})
 	put := r.cluster.NewCommand("put", "-", fmt.Sprintf("%s/%d", bucket, writeIndex))
 	stdin, err := put.StdinPipe()
-	require.NoError(r.t, err)
-	require.NoError(r.t, put.Start())
+	require.NoError(r.b, err)
+	require.NoError(r.b, put.Start())
 	_, err = stdin.Write(newMarkedContent(writeIndex, streamWriteBytes))
-	require.NoError(r.t, err)
-	require.Eventually(r.t, func() bool {
-		return assert.NoError(r.t, r.tracker.poll()) && r.tracker.writes[writeIndex].foundCount*pageBytes >= streamWriteBytes
+	require.NoError(r.b, err)
+	require.Eventually(r.b, func() bool {
+		return assert.NoError(r.b, r.tracker.poll()) && r.tracker.writes[writeIndex].foundCount*pageBytes >= streamWriteBytes
 	}, time.Minute, 100*time.Millisecond)
-	require.NoError(r.t, put.Process.Kill())
-	require.Error(r.t, put.Wait())
+	require.NoError(r.b, put.Process.Kill())
+	require.Error(r.b, put.Wait())
 }
 
 func (r *soakRun) sampleUsage(minute int) {
@@ -157,16 +155,16 @@ func (r *soakRun) checkDelays(name string, isStream bool) {
 	var delays []time.Duration
 	for writeIndex, write := range r.writes {
 		if history := r.tracker.writes[writeIndex]; write.isStream == isStream {
-			assert.GreaterOrEqual(r.t, history.foundCount*pageBytes, write.minStoredBytes, "bytes found of write %d", writeIndex)
-			assert.Zero(r.t, history.allocatedCount, "allocated pages of write %d", writeIndex)
+			assert.GreaterOrEqual(r.b, history.foundCount*pageBytes, write.minStoredBytes, "bytes found of write %d", writeIndex)
+			assert.Zero(r.b, history.allocatedCount, "allocated pages of write %d", writeIndex)
 			delays = append(delays, history.lastFreedAt.Sub(write.startedAt).Round(time.Second))
 		}
 	}
 	slices.Sort(delays)
 	p99, longest := delays[len(delays)*99/100], slices.Max(delays)
 	fmt.Printf("%d %s were freed after: min %v, p50 %v, p99 %v, max %v\n", len(delays), name, delays[0], delays[len(delays)/2], p99, longest)
-	assert.LessOrEqual(r.t, p99, targetDelay, name)
-	assert.LessOrEqual(r.t, longest, promisedDelay, name)
+	assert.LessOrEqual(r.b, p99, targetDelay, name)
+	assert.LessOrEqual(r.b, longest, promisedDelay, name)
 }
 
 // checkGrowth omits the metadata disks, which keep each write's outcome for write_id_retention.
@@ -175,8 +173,8 @@ func (r *soakRun) checkGrowth() {
 		samples := r.usages[name]
 		return float64(slices.Max(samples[len(samples)*3/4:])) / float64(slices.Max(samples[len(samples)/2:len(samples)*3/4]))
 	}
-	assert.LessOrEqual(r.t, getGrowth("storage disks"), maxDiskGrowth, "growth of the storage disks")
+	assert.LessOrEqual(r.b, getGrowth("storage disks"), maxDiskGrowth, "growth of the storage disks")
 	for _, role := range roles {
-		assert.LessOrEqual(r.t, getGrowth(role), maxMemoryGrowth, "growth of the RSS of role %s", role)
+		assert.LessOrEqual(r.b, getGrowth(role), maxMemoryGrowth, "growth of the RSS of role %s", role)
 	}
 }

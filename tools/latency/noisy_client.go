@@ -1,4 +1,4 @@
-package latency
+package main
 
 import (
 	"bytes"
@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"path/filepath"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/bench"
 	"github.com/curlew-genomics/cpstore/internal/cli/devcluster"
+	"github.com/curlew-genomics/cpstore/tools/internal/runner"
 )
 
 const (
@@ -63,16 +65,7 @@ func listPrefixes(ctx context.Context, store *client.Client, _ string) error {
 	return err
 }
 
-// BenchmarkNoisyClient measures a light load beside another access key's heavy or stalled one. The servers, the noisy
-// clients and the measured clients have separate cores.
-func BenchmarkNoisyClient(b *testing.B) {
-	coreIDs := listCoreIDs(b)
-	// The servers have 60% of the cores, but at most 2 for each metadata server, so that the noise saturates them.
-	serverCoreCount := min(len(coreIDs)*3/5, 6)
-	serverCoreIDs := coreIDs[:serverCoreCount]
-	quietCoreIDs := coreIDs[serverCoreCount : serverCoreCount+1]
-	noisyCoreIDs := coreIDs[serverCoreCount+1:]
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(len(noisyCoreIDs)))
+func listNoisyClientBenchmarks() (benchmarks []runner.Benchmark) {
 	for _, n := range []noise{
 		{name: "none"},
 		{name: "peak", runsPeak: true},
@@ -81,48 +74,71 @@ func BenchmarkNoisyClient(b *testing.B) {
 		{name: "s3-peak", runsPeak: true, usesS3: true},
 		{name: "listings", clientCount: 32, callersPerClient: 1, run: listPrefixes},
 		{name: "puts-64-callers", clientCount: 1, callersPerClient: 64, run: putObject},
-		{name: "puts-1-client", clientCount: 1, callersPerClient: 2048, run: putObject},
 		{name: "gets-1-client", clientCount: 1, callersPerClient: 2048, run: getObject},
-		{name: "puts-128-clients", clientCount: 128, callersPerClient: 16, run: putObject},
 		{name: "trickle", clientCount: 128, callersPerClient: 16, run: putObject, writeDelay: 100 * time.Millisecond},
 		{name: "stall", clientCount: 128, callersPerClient: 16, run: putObject, writeDelay: time.Hour},
 		{name: "unread", clientCount: 32, callersPerClient: 256, run: getObject, readDelay: time.Hour},
 	} {
-		b.Run(n.name, func(b *testing.B) {
-			setAffinity(b, serverCoreIDs)
-			b.Setenv("GOMAXPROCS", "2")
-			c := startCluster(b, func(options *devcluster.Options) { options.Settings.ShardCount = 256 })
-			setAffinity(b, noisyCoreIDs)
-			configPath := c.prepareNoisyBucket(n.name == "listings")
-			flags := []string{"--keys=200"}
-			if n.usesS3 {
-				flags = append(flags, "--s3-endpoints", c.S3Endpoints[0])
-			}
-			runNoise := func() { n.runCallers(b, configPath) }
-			if n.runsPeak {
-				runNoise = c.preparePeakNoise(n.isOverload, slices.Concat(flags, []string{"--config", configPath}))
-			}
-			setAffinity(b, quietCoreIDs)
-			c.measure(func() {
-				setAffinity(b, noisyCoreIDs)
-				runNoise()
-			}, append(flags, "--rate=300", "--clients=1")...)
-		})
+		benchmarks = append(benchmarks, newBenchmark("NoisyClient/"+n.name, benchmarkNoisyClient, n))
 	}
+	return benchmarks
+}
+
+// clientCores holds the cores of the measured and of the noisy clients, which the servers do not use.
+type clientCores struct{ quiet, noisy []int }
+
+// startPartitionedCluster starts a cluster of 256 shards on cores of its own, and moves this process to the noisy ones.
+func startPartitionedCluster(b *testing.B) (*cluster, clientCores) {
+	coreIDs := listCoreIDs(b)
+	// The servers have 60% of the cores, but at most 2 for each metadata server, so that the noise saturates them.
+	serverCoreCount := min(len(coreIDs)*3/5, 6)
+	cores := clientCores{quiet: coreIDs[serverCoreCount : serverCoreCount+1], noisy: coreIDs[serverCoreCount+1:]}
+	setAffinity(b, coreIDs[:serverCoreCount])
+	b.Setenv("GOMAXPROCS", "2")
+	c := startCluster(b, func(options *devcluster.Options) { options.Settings.ShardCount = 256 })
+	require.NoError(b, os.Unsetenv("GOMAXPROCS"))
+	setAffinity(b, cores.noisy)
+	return c, cores
+}
+
+// benchmarkNoisyClient measures a light load beside another access key's heavy or stalled one.
+func benchmarkNoisyClient(b *testing.B, n noise) {
+	c, cores := startPartitionedCluster(b)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(len(cores.noisy)))
+	configPath := c.prepareNoisyBucket(n.name == "listings")
+	flags := []string{"--keys=200"}
+	if n.usesS3 {
+		flags = append(flags, "--s3-endpoints", c.S3Endpoints[0])
+	}
+	runNoise := func() { n.runCallers(b, configPath) }
+	if n.runsPeak {
+		runNoise = c.preparePeakNoise(n.isOverload, slices.Concat(flags, []string{"--config", configPath}))
+	}
+	setAffinity(b, cores.quiet)
+	c.measure(func() {
+		setAffinity(b, cores.noisy)
+		runNoise()
+	}, append(flags, "--rate=300", "--clients=1")...)
 }
 
 // preparePeakNoise returns a function that runs `peak`. With isOverload it first measures the ceiling.
 func (c *cluster) preparePeakNoise(isOverload bool, flags []string) func() {
-	noisy := &cluster{Cluster: c.Cluster, b: c.b, expectsRefusals: isOverload}
 	if isOverload {
 		// Puts saturate the servers at a rate that the remaining cores can double.
 		flags = append(flags, "--mix=put=1")
-		ceiling := noisy.runLoad(nil, slices.Concat(flags, []string{"--warmup=2s", "--duration=5s"})...).OpsPerSecond
+		ceiling := c.runLoad(nil, slices.Concat(flags, []string{"--warmup=2s", "--duration=5s"})...).OpsPerSecond
 		// The overload starts at once, so that the measured client's warmup covers its onset.
 		schedule := bench.Schedule{{Duration: *warmup + *duration, Rate: 2 * ceiling}}
 		flags = append(flags, "--warmup=0", "--schedule", schedule.String())
 	}
-	return func() { c.b.ReportMetric(noisy.runLoad(nil, flags...).OpsPerSecond, "noise-ops/s") }
+	return func() {
+		result := c.startLoad(flags...).waitForResult()
+		c.b.ReportMetric(result.OpsPerSecond, "noise-ops/s")
+		assert.Empty(c.b, result.Errors, "errors of the noise")
+		if !isOverload {
+			assert.Empty(c.b, result.Refusals, "refusals of the noise")
+		}
+	}
 }
 
 // prepareNoisyBucket returns the configuration file of a new key. With hasPrefixes, most shards have keys under
@@ -142,9 +158,7 @@ func (c *cluster) prepareNoisyBucket(hasPrefixes bool) string {
 		})
 	}
 	require.NoError(c.b, puts.Wait())
-	path := filepath.Join(c.b.TempDir(), "noisy.toml")
-	c.RunSuccessfully("key", "create", "noisy", "--admin", "--output", path)
-	return path
+	return c.createAccessKey()
 }
 
 func (n noise) runCallers(b *testing.B, configPath string) {

@@ -1,4 +1,5 @@
-package main
+// Package modeldisk provides file systems on block devices with a modelled timing. It needs root, FUSE and loop devices.
+package modeldisk
 
 import (
 	"errors"
@@ -13,12 +14,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// volume is an ext4 file system on a loop device with direct I/O, backed by a sparse file.
-type volume struct {
-	directory string
-	sizeBytes int64
-	// model is nil for flash, which has no added delay.
-	model *diskModel
+// Volume is an ext4 file system on a loop device with direct I/O, backed by a sparse file.
+type Volume struct {
+	Directory string
+	SizeBytes int64
+	// Model is nil for a device without added delay.
+	Model *Model
 
 	device   string
 	cleanups []func() error
@@ -32,23 +33,25 @@ func runCommand(name string, arguments ...string) (string, error) {
 	return strings.TrimSpace(string(output)), nil
 }
 
-func (v *volume) getMountPoint() string { return filepath.Join(v.directory, "mount") }
+// GetMountPoint returns the root of the file system.
+func (v *Volume) GetMountPoint() string { return filepath.Join(v.Directory, "mount") }
 
-func (v *volume) getSysfsPath(name string) string {
+// GetSysfsPath returns the path of an attribute of the block device.
+func (v *Volume) GetSysfsPath(name string) string {
 	return filepath.Join("/sys/block", filepath.Base(v.device), name)
 }
 
-func (v *volume) addCleanupCommand(name string, arguments ...string) {
+func (v *Volume) addCleanupCommand(name string, arguments ...string) {
 	v.cleanups = append(v.cleanups, func() error {
 		_, err := runCommand(name, arguments...)
 		return err
 	})
 }
 
-// mountFileSystem creates the volume. The caller calls releaseResources, also after an error.
-func (v *volume) mountFileSystem() error {
+// MountFileSystem creates the volume. The caller calls ReleaseResources, also after an error.
+func (v *Volume) MountFileSystem() error {
 	imagePath, err := v.formatImage()
-	if err == nil && v.model != nil {
+	if err == nil && v.Model != nil {
 		imagePath, err = v.delayImage(imagePath)
 	}
 	if err != nil {
@@ -62,45 +65,47 @@ func (v *volume) mountFileSystem() error {
 	// The storage servers detect the class from this attribute.
 	rotational := "0"
 	mountOptions := "noinit_itable"
-	if v.model != nil {
-		rotational = "1"
+	if v.Model != nil {
 		mountOptions += ",discard"
 	}
-	err = os.WriteFile(v.getSysfsPath("queue/rotational"), []byte(rotational), 0)
+	if (v.Model != nil) && (v.Model.seekTime > 0) {
+		rotational = "1"
+	}
+	err = os.WriteFile(v.GetSysfsPath("queue/rotational"), []byte(rotational), 0)
 	if err != nil {
 		return err
 	}
-	_, err = runCommand("mount", "-o", mountOptions, v.device, v.getMountPoint())
+	_, err = runCommand("mount", "-o", mountOptions, v.device, v.GetMountPoint())
 	if err == nil {
-		v.addCleanupCommand("umount", v.getMountPoint())
+		v.addCleanupCommand("umount", v.GetMountPoint())
 	}
 	return err
 }
 
-func (v *volume) formatImage() (imagePath string, err error) {
-	err = os.MkdirAll(v.getMountPoint(), 0o700)
+func (v *Volume) formatImage() (imagePath string, err error) {
+	err = os.MkdirAll(v.GetMountPoint(), 0o700)
 	if err != nil {
 		return "", err
 	}
-	imagePath = filepath.Join(v.directory, imageName)
+	imagePath = filepath.Join(v.Directory, imageName)
 	_, err = runCommand("mkfs.ext4", "-q", "-m", "0", "-b", "4096", "-T", "largefile", "-E", "lazy_journal_init=1",
-		imagePath, fmt.Sprintf("%dk", v.sizeBytes>>10))
+		imagePath, fmt.Sprintf("%dk", v.SizeBytes>>10))
 	return imagePath, err
 }
 
 // delayImage returns a path at which the image has the timing of the model.
-func (v *volume) delayImage(imagePath string) (string, error) {
+func (v *Volume) delayImage(imagePath string) (string, error) {
 	file, err := os.OpenFile(imagePath, os.O_RDWR, 0)
 	if err != nil {
 		return "", err
 	}
 	v.cleanups = append(v.cleanups, file.Close)
-	directory := filepath.Join(v.directory, "fuse")
+	directory := filepath.Join(v.Directory, "fuse")
 	err = os.Mkdir(directory, 0o700)
 	if err != nil {
 		return "", err
 	}
-	server, err := mountImage(directory, &delayedImage{file: file, size: v.sizeBytes, model: v.model})
+	server, err := mountImage(directory, &delayedImage{file: file, size: v.SizeBytes, model: v.Model})
 	if err != nil {
 		return "", err
 	}
@@ -117,16 +122,17 @@ func (v *volume) delayImage(imagePath string) (string, error) {
 	return filepath.Join(directory, imageName), nil
 }
 
-func (v *volume) releaseResources() (err error) {
+// ReleaseResources unmounts the file system and detaches its device.
+func (v *Volume) ReleaseResources() (err error) {
 	for _, cleanUp := range slices.Backward(v.cleanups) {
 		err = errors.Join(err, cleanUp())
 	}
 	return err
 }
 
-// evictSegments drops the fragments from the page cache.
-func (v *volume) evictSegments() {
-	paths, _ := filepath.Glob(filepath.Join(v.getMountPoint(), "segments", "*"))
+// EvictSegments drops the fragments from the page cache.
+func (v *Volume) EvictSegments() {
+	paths, _ := filepath.Glob(filepath.Join(v.GetMountPoint(), "segments", "*"))
 	for _, path := range paths {
 		// Reclamation may have removed the segment.
 		file, err := os.Open(path)

@@ -1,4 +1,4 @@
-package main
+package modeldisk
 
 import (
 	"testing"
@@ -12,7 +12,7 @@ func TestModelHasTheRatesOfAHardDisk(t *testing.T) {
 		"120 random reads":     {120, 512, 1 << 20},
 		"150 MiB sequentially": {150, 1 << 20, 1 << 20},
 	} {
-		var model diskModel
+		model := NewHardDisk()
 		var completedAt time.Time
 		start := time.Now()
 		for index := range test.requestCount {

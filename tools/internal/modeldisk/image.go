@@ -1,4 +1,4 @@
-package main
+package modeldisk
 
 import (
 	"context"
@@ -13,13 +13,13 @@ import (
 
 const imageName = "image"
 
-// delayedImage is a FUSE file that passes I/O to another file at the times of a diskModel. Below a loop device, it
+// delayedImage is a FUSE file that passes I/O to another file at the times of a Model. Below a loop device, it
 // receives all I/O of a file system, the journal and writeback included.
 type delayedImage struct {
 	fs.Inode
 	file  *os.File
 	size  int64
-	model *diskModel
+	model *Model
 }
 
 // mountImage serves image as directory/imageName.

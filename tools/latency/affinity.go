@@ -1,4 +1,4 @@
-package latency
+package main
 
 import (
 	"os"
@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// listCoreIDs returns the cores of this process, of which it requires 4, and restores its affinity when b ends.
-func listCoreIDs(b *testing.B) (coreIDs []int) {
+// getAffinity returns the cores of this process.
+func getAffinity(b *testing.B) (coreIDs []int) {
 	var cores unix.CPUSet
 	require.NoError(b, unix.SchedGetaffinity(0, &cores))
 	for coreID := 0; len(coreIDs) < cores.Count(); coreID++ {
@@ -18,6 +18,12 @@ func listCoreIDs(b *testing.B) (coreIDs []int) {
 			coreIDs = append(coreIDs, coreID)
 		}
 	}
+	return coreIDs
+}
+
+// listCoreIDs returns the cores of this process, of which it requires 4, and restores its affinity when b ends.
+func listCoreIDs(b *testing.B) []int {
+	coreIDs := getAffinity(b)
 	require.GreaterOrEqual(b, len(coreIDs), 4, "number of cores")
 	b.Cleanup(func() { setAffinity(b, coreIDs) })
 	return coreIDs

@@ -1,22 +1,18 @@
-package latency
+package main
 
 import (
-	"bufio"
-	"bytes"
-	"cmp"
-	"encoding/json"
-	"flag"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -25,23 +21,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
 )
 
-var (
-	warmup     = flag.Duration("latency.warmup", 10*time.Second, "length of the load before each measurement")
-	duration   = flag.Duration("latency.duration", bench.SteadyStateDuration, "length of each measurement")
-	capacity   = flag.Float64("latency.capacity", 0, "operations per second that count as full load; 0 measures it")
-	usesS3     = flag.Bool("latency.s3", false, "send the load through the gateway")
-	benchFlags = flag.String("latency.flags", "", "further flags of cpstore bench")
-)
-
-func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
-
 type cluster struct {
 	*testcluster.Cluster
 	b *testing.B
-	// expectsRefusals is set for an open loop above the capacity.
-	expectsRefusals bool
-	// generator is the process of the latest load.
-	generator *os.Process
 }
 
 // startCluster shortens the timers, so that reclamation runs during a measurement. configure may be nil.
@@ -55,38 +37,43 @@ func startCluster(b *testing.B, configure func(*devcluster.Options)) *cluster {
 	})}
 }
 
-// measureCapacity returns the rate of a closed loop, and removes the cluster.
-func (c *cluster) measureCapacity(flags ...string) float64 {
+// measureBaseline runs a load in which no operation may fail, and removes the cluster.
+func (c *cluster) measureBaseline(flags ...string) bench.Result {
 	result := c.runLoad(nil, flags...)
 	c.Stop()
 	require.NoError(c.b, os.RemoveAll(c.Directory))
-	return result.OpsPerSecond
+	return result
 }
 
-// measuredCapacity is shared by the benchmarks that use every core.
-var measuredCapacity float64
+// getCapacity returns the rate of a closed loop on every core. It is measured once, with the first binary,
+// so that all binaries are offered the same rates.
+func getCapacity(b *testing.B) float64 {
+	if *capacity == 0 {
+		*capacity = startCluster(b, nil).measureBaseline().OpsPerSecond
+		fmt.Printf("measured --capacity=%.0f\n", *capacity)
+	}
+	return *capacity
+}
 
 // getRateFlag returns the flag for an open loop at a fraction of the capacity.
 func getRateFlag(b *testing.B, loadFraction float64) string {
-	measuredCapacity = cmp.Or(*capacity, measuredCapacity)
-	if measuredCapacity == 0 {
-		measuredCapacity = startCluster(b, nil).measureCapacity()
-	}
-	return fmt.Sprintf("--rate=%.0f", loadFraction*measuredCapacity)
+	return fmt.Sprintf("--rate=%.0f", loadFraction*getCapacity(b))
+}
+
+// createAccessKey returns the configuration file of a new key, which may create buckets.
+func (c *cluster) createAccessKey() string {
+	path := filepath.Join(c.b.TempDir(), "noisy.toml")
+	c.RunSuccessfully("key", "create", "noisy", "--admin", "--output", path)
+	return path
 }
 
 // measure is runLoad, and reports the result as the benchmark's metrics.
 func (c *cluster) measure(inject func(), flags ...string) bench.Result {
-	initialElectionCounts := c.getElectionCounts()
+	countElections := c.startCountingElections()
 	result := c.runLoad(inject, flags...)
-	electionCount := 0
-	for name, count := range c.getElectionCounts() {
-		electionCount += count - initialElectionCounts[name]
-	}
-	c.b.ReportMetric(0, "ns/op") // 0 omits the metric.
 	c.b.ReportMetric(result.OpsPerSecond, "ops/s")
 	c.b.ReportMetric(result.MachineCPUMicroseconds, "cpu-us/op")
-	c.b.ReportMetric(float64(electionCount), "leader-changes") // Transfers for balance count too.
+	c.b.ReportMetric(float64(countElections()), "leader-changes")
 	for _, kind := range []string{"put", "get"} {
 		row, isPresent := result.Operations[kind]
 		if isPresent {
@@ -101,47 +88,41 @@ func (c *cluster) measure(inject func(), flags ...string) bench.Result {
 // runLoad runs `peak`, unless flags name another workload. It calls inject, which may be nil, when the warmup begins.
 // No operation may fail.
 func (c *cluster) runLoad(inject func(), flags ...string) bench.Result {
-	arguments := []string{"bench", "--json", "--timeline", "--keep", "--workload=peak", "--warmup", warmup.String()}
-	if !slices.Contains(flags, "--schedule") {
-		arguments = append(arguments, "--duration", duration.String())
+	running := c.startLoad(flags...)
+	if inject != nil {
+		running.waitForWarmup()
+		inject()
 	}
-	if *usesS3 {
-		arguments = append(arguments, "--s3-endpoints", strings.Join(c.S3Endpoints, ","))
-	}
-	command := c.NewCommand(slices.Concat(arguments, strings.Fields(*benchFlags), flags)...)
-	var stdout, messages bytes.Buffer
-	command.Stdout = &stdout
-	stderr, err := command.StderrPipe()
-	require.NoError(c.b, err)
-	require.NoError(c.b, command.Start())
-	c.generator = command.Process
-	for phases := bufio.NewScanner(io.TeeReader(stderr, &messages)); phases.Scan(); {
-		if (phases.Text() == "measuring") && (inject != nil) {
-			inject()
-		}
-	}
-	require.NoError(c.b, command.Wait(), "%s%s", &messages, &stdout)
-	if testing.Verbose() {
-		fmt.Print(&stdout)
-	}
-	result := parseResult(c.b, stdout.Bytes())
+	result := running.waitForResult()
 	assert.Empty(c.b, result.Errors, "errors by kind: %v", result.ErrorsByKind)
-	if !c.expectsRefusals {
-		assert.Empty(c.b, result.Refusals, "refusals by kind: %v", result.RefusalsByKind)
-	}
+	assert.Empty(c.b, result.Refusals, "refusals by kind: %v", result.RefusalsByKind)
 	return result
 }
 
-// parseResult decodes a line for each second, followed by a line with the result.
-func parseResult(b *testing.B, output []byte) (result bench.Result) {
-	lines := bytes.Split(bytes.TrimSpace(output), []byte("\n"))
-	secondCount := len(lines) - 1
-	require.NoError(b, json.Unmarshal(lines[secondCount], &result))
-	result.Timeline = make([]bench.Second, secondCount)
-	for index := range secondCount {
-		require.NoError(b, json.Unmarshal(lines[index], &result.Timeline[index]))
+// reportPeakMemory reports the highest RSS that a server of each role has had.
+func (c *cluster) reportPeakMemory() {
+	peakBytes := map[string]uint64{}
+	for _, node := range c.Nodes {
+		process, err := procfs.NewProc(node.PID)
+		require.NoError(c.b, err)
+		status, err := process.NewStatus()
+		require.NoError(c.b, err)
+		peakBytes[node.Role] = max(peakBytes[node.Role], status.VmHWM)
 	}
-	return result
+	for role, residentBytes := range peakBytes {
+		c.b.ReportMetric(float64(residentBytes>>20), role+"-rss-MiB")
+	}
+}
+
+// startCountingElections returns a function that counts the leader changes since, transfers for balance included.
+func (c *cluster) startCountingElections() func() int {
+	initialCounts := c.getElectionCounts()
+	return func() (total int) {
+		for name, count := range c.getElectionCounts() {
+			total += count - initialCounts[name]
+		}
+		return total
+	}
 }
 
 var electionMetric = regexp.MustCompile(`(?m)^cpstore_raft_elections_won_total (\d+)$`)
