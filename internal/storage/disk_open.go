@@ -144,6 +144,7 @@ func (s *diskSlot) openDisk(ctx context.Context, state directoryState) (*disk, e
 				errOpening, doneCount, segmentCount)))
 			return ctx.Err()
 		},
+		Observer: s.latencies,
 	})
 	if err != nil {
 		return nil, err

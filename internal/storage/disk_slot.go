@@ -64,6 +64,8 @@ type diskSlot struct {
 	fileSystem          filesystem.FS
 	monitor             filesystem.Monitor
 	readGate, writeGate gate
+	// latencies is set by newMetrics.
+	latencies *latencyMetrics
 
 	reads *admission.Queue
 	// class holds a protocol.DiskClass. See disk_class.go for both fields.

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
@@ -62,6 +63,7 @@ func (d *disk) writeFragment(call *rpc.Call, id protocol.FragmentID, request *pr
 	}
 	fragment := segment.Fragment{
 		ID: id, ChecksumSeed: request.ChecksumSeed, ChecksumTable: request.ChecksumTable, Data: payload.Bytes,
+		OnDequeue: call.RecordDequeue,
 	}
 	done := func(err error) {
 		payload.Release()
@@ -132,7 +134,9 @@ func (d *disk) readFromDevice(
 	}
 	var cached *segment.CachedBlocks
 	var data *buffer.Buffer
+	enqueueTime := time.Now()
 	read := func(*admission.Slot) (err error) {
+		defer d.latencies.observeRead(enqueueTime, time.Now())
 		d.readAheadIfStreamed(key)
 		// The client verifies every block, so a large read need not pass through this process.
 		if (key.blocks.Count > maxInlineBlockCount) && call.CanSendFile() {

@@ -7,7 +7,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// newMetrics exports the slot's state. Values are computed when they are scraped.
+// newMetrics exports the slot's state. Gauges and counters are computed when they are scraped.
 func (s *diskSlot) newMetrics() prometheus.Collector {
 	registry := prometheus.NewRegistry()
 	factory := promauto.With(registry)
@@ -21,6 +21,13 @@ func (s *diskSlot) newMetrics() prometheus.Collector {
 	addCounter := func(name, help string, getValue func() uint64) {
 		factory.NewCounterFunc(prometheus.CounterOpts(newOptions(name, help)), func() float64 { return float64(getValue()) })
 	}
+	s.latencies = newLatencyMetrics(func(name, help string) prometheus.Histogram {
+		options := newOptions(name, help)
+		return factory.NewHistogram(prometheus.HistogramOpts{
+			Name: options.Name, Help: help, ConstLabels: options.ConstLabels,
+			Buckets: prometheus.ExponentialBuckets(100e-6, 2, 16),
+		})
+	})
 	addGauge("disk_offline", "1 if the disk is not open, or is hung.", func() float64 {
 		_, err := s.getUsableDisk()
 		if err == nil {

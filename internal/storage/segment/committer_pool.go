@@ -104,7 +104,7 @@ func (p *committerPool) runCommitter(c *committer) {
 // commitQueued returns when c may start no commit.
 func (p *committerPool) commitQueued(c *committer) {
 	for p.assignNextCommit(c) {
-		c.commit(c.requests)
+		c.commitAndObserve()
 	}
 }
 

@@ -120,7 +120,11 @@ func (s *Store) prepareMove(id protocol.FragmentID, moved chan<- location) (writ
 			moved <- found.location
 		}
 	}
-	return writeRequest{Fragment{id, found.seed, found.table, data.Bytes}, found, done}, nil
+	return writeRequest{
+		Fragment: Fragment{ID: id, ChecksumSeed: found.seed, ChecksumTable: found.table, Data: data.Bytes},
+		moved:    found,
+		done:     done,
+	}, nil
 }
 
 // enqueueMoves writes to the active segment.

@@ -39,6 +39,8 @@ type Options struct {
 	Directory string
 	ClusterID string
 	Logger    *slog.Logger
+	// Observer may be nil.
+	Observer WriteObserver
 	// OnRebuildProgress, unless nil, is called before each segment of a rebuild of the index. An error fails Open.
 	OnRebuildProgress func(doneCount, segmentCount int) error
 	// SegmentBytes is the size at which a segment is sealed; 0 selects 256 MiB.

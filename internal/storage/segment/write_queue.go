@@ -2,6 +2,7 @@ package segment
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
@@ -23,13 +24,16 @@ type Fragment struct {
 	ChecksumSeed  uint64
 	ChecksumTable []byte
 	Data          []byte
+	// OnDequeue, unless nil, is called when the fragment's commit starts. It must not block.
+	OnDequeue func()
 }
 
 type writeRequest struct {
 	Fragment
 	// moved is the entry that compaction replaces; zero for a new fragment.
-	moved entry
-	done  func(error)
+	moved       entry
+	done        func(error)
+	enqueueTime time.Time
 }
 
 func (r *writeRequest) getPaddedSize() int { return int(countPages(int64(len(r.Data)))) * pageSize }
@@ -41,7 +45,7 @@ func (r *writeRequest) getPaddedSize() int { return int(countPages(int64(len(r.D
 func (s *Store) Write(fragment Fragment, done func(error)) {
 	err := validateFragment(fragment)
 	if err == nil {
-		err = s.committers.enqueue(writeRequest{Fragment: fragment, done: done})
+		err = s.committers.enqueue(writeRequest{Fragment: fragment, done: done, enqueueTime: time.Now()})
 	}
 	if err != nil {
 		done(err)
