@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
 )
@@ -153,6 +154,8 @@ func (s *StagedObject) stageVerifiedSource(ctx context.Context, bucket, key stri
 	err = s.stageSource(ctx, bucket, key, source)
 	switch {
 	case file != nil && err == nil:
+		span := tracing.StartSpan(ctx, "verify_source")
+		defer span.End()
 		return file.verifyUnchanged(ctx, s.checksum)
 	case file != nil && errors.Is(err, ErrSourceSize):
 		_, stateErr := file.checkState()

@@ -62,6 +62,7 @@ func (f *Fairness) formatText() string {
 
 func (r *Result) formatText() string {
 	var text strings.Builder
+	writeStageProfiles(&text, r.Stages)
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "operation\tcount\tper second\tMiB/s\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\t")
 	for _, name := range slices.Sorted(maps.Keys(r.Operations)) {

@@ -27,6 +27,7 @@ type generator struct {
 	roundCount int
 	// reclamationDelay is the time from the start of the load until the store reclaims space.
 	reclamationDelay time.Duration
+	stages           stageCollector
 
 	// mutex guards workers and the counts and examples in report.
 	mutex   sync.Mutex
@@ -71,6 +72,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := errors.Join(g.resolveWrites(), g.checkHistory(), ctx.Err()); err != nil {
 		return nil, err
 	}
+	g.report.Stages = g.stages.mergeShards()
 	reports, err := sendToFirst(g, g.report)
 	if err != nil {
 		return nil, err

@@ -63,6 +63,7 @@ func (g *generator) runPhase(start int64, warmup, duration time.Duration, run op
 	g.sleepUntil(start)
 	g.announcePhase("measuring")
 	measured := phase{Start: start + int64(warmup)}
+	g.stages.windowStart.Store(measured.Start)
 	end := measured.Start + int64(duration)
 
 	getStartUsage := sync.OnceValue(readCPUUsage)

@@ -168,6 +168,7 @@ type Report struct {
 	Violations []string
 	Warnings   []string
 	Counts     map[string]int64
+	Stages     stageHistogram
 }
 
 func newReport() *Report {
@@ -193,6 +194,7 @@ func (r *Report) merge(other *Report) {
 			merged.Seconds[second].merge(operations)
 		}
 	}
+	r.Stages.merge(&other.Stages)
 	r.Errors.merge(other.Errors)
 	r.Refusals.merge(other.Refusals)
 	r.ViolationCount += other.ViolationCount

@@ -25,6 +25,8 @@ type Result struct {
 
 	// Operations is keyed by kind.
 	Operations map[string]OperationResult `json:"operations"`
+	// Stages is keyed by kind. It is empty for S3.
+	Stages map[string]StageProfile `json:"stages,omitempty"`
 	// Steps is set for a schedule of several steps, and Fairness for contention in a closed loop.
 	Steps    []StepResult     `json:"steps,omitempty"`
 	Fairness *Fairness        `json:"fairness,omitempty"`

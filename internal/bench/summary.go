@@ -26,6 +26,7 @@ func Summarize(options Options, reports []*Report) *Result {
 		MachineCPUMicroseconds: divide(sum.usage.Machine*1e6, operationCount),
 		DurationSeconds:        sum.seconds,
 		Operations:             sum.summarizeOperations(),
+		Stages:                 merged.Stages.summarizeProfiles(),
 		Counts:                 merged.Counts,
 		ErrorsByKind:           merged.Errors.Counts,
 		RefusalsByKind:         merged.Refusals.Counts,

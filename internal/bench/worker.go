@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -18,7 +19,10 @@ const slowWriteThreshold = 250 * time.Millisecond
 // worker performs verified operations on one goroutine at a time, and records them without locks.
 type worker struct {
 	*generator
-	random *rand.Rand
+	// ctx makes the client store each operation's trace in latestTrace.
+	ctx         context.Context
+	latestTrace client.Trace
+	random      *rand.Rand
 	// ownStore, if set, performs all of the worker's operations.
 	ownStore store
 	// intendedStart is when the current operation was due; its latency counts from there. It is 0 outside a measurement.
@@ -38,6 +42,7 @@ type slowWrite struct {
 
 func (g *generator) newWorker() *worker {
 	created := &worker{generator: g, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	created.ctx = context.WithValue(g.ctx, latestTraceKey{}, &created.latestTrace)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.workers = append(g.workers, created)
@@ -58,7 +63,9 @@ func (w *worker) record(kind operationKind, byteCount int64, err error) {
 		kind = w.reportFailure(kind, time.Duration(now-w.intendedStart), err)
 		byteCount = 0
 	}
-	w.samples = append(w.samples, sample{kind: kind, start: w.intendedStart, end: now, byteCount: byteCount})
+	ended := sample{kind: kind, start: w.intendedStart, end: now, byteCount: byteCount}
+	w.samples = append(w.samples, ended)
+	w.stages.addSample(ended, &w.latestTrace)
 	w.intendedStart = now
 }
 
