@@ -22,12 +22,12 @@ import (
 )
 
 const (
-	// releasedCommit is v0.1.0.
-	releasedCommit      = "9c4cb00d2fe9d3312ff169eb83761620c4b0dd94"
+	// releasedCommit is v0.2.0.
+	releasedCommit      = "684a4a2dcfa2e79c9ac347dbc42a25b4c4e6f251"
 	repositoryDirectory = "../.."
 	// callsPerStep is the least load that each combination of releases receives.
 	callsPerStep = 600
-	// comparisonTime covers three of the comparisons by which replicas at Revision1 detect a divergence.
+	// comparisonTime covers three of the comparisons by which replicas detect a divergence.
 	comparisonTime = 30 * time.Second
 )
 
@@ -62,12 +62,12 @@ func TestRollingUpgrade(t *testing.T) {
 	checkStep()
 
 	for _, name := range d.listNames(config.RoleMetadata) {
-		require.Equal(t, protocol.Revision0, d.getRevision(), "%s still runs the released binary", name)
+		require.Equal(t, protocol.Revision1, d.getRevision(), "%s still runs the released binary", name)
 		t.Log("upgrade", name)
 		d.restartNode(name)
 		checkStep()
 	}
-	d.waitUntil(func(t *assert.CollectT) { assert.Equal(t, protocol.Revision1, d.getRevision()) })
+	d.waitUntil(func(t *assert.CollectT) { assert.Equal(t, protocol.Revision2, d.getRevision()) })
 	revisionTime := time.Now()
 	for _, name := range d.listNames(config.RoleStorage) {
 		t.Log("upgrade", name)
@@ -120,7 +120,9 @@ func extractReleasedSource(t *testing.T) string {
 	runProgram(t, repositoryDirectory, "the git history must contain the released commit (git fetch --unshallow)",
 		"git", "archive", "--output", archivePath, releasedCommit)
 	runProgram(t, directory, "extract the released source", "tar", "--extract", "--file", archivePath)
-	require.NoError(t, os.CopyFS(filepath.Join(directory, "test", "upgrade"), os.DirFS("../upgrade")))
+	serviceDirectory := filepath.Join(directory, "test", "upgrade")
+	require.NoError(t, os.RemoveAll(serviceDirectory))
+	require.NoError(t, os.CopyFS(serviceDirectory, os.DirFS("../upgrade")))
 	return directory
 }
 
