@@ -120,6 +120,14 @@ func getPageSize(limit int) int {
 	return min(limit, MaxPageSize)
 }
 
+func listShardIDs(shardCount uint32) []uint32 {
+	shardIDs := make([]uint32, shardCount)
+	for shardID := range shardCount {
+		shardIDs[shardID] = shardID
+	}
+	return shardIDs
+}
+
 // shardPage is one leader's sorted answer for the shards that it did not redirect.
 type shardPage[Entry any] struct {
 	entries     []Entry
@@ -137,10 +145,7 @@ func mergeShardPages[Entry any](ctx context.Context, c *Client, bucketID uint32,
 	if err != nil {
 		return nil, false, convertAdmissionError(ctx, err)
 	}
-	allShardIDs := make([]uint32, c.getSettings().ShardCount)
-	for index := range allShardIDs {
-		allShardIDs[index] = uint32(index)
-	}
+	allShardIDs := listShardIDs(c.getSettings().ShardCount)
 	var mutex sync.Mutex
 	// Entries above the last one of a truncated page may have unseen predecessors.
 	var bounds []Entry

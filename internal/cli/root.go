@@ -92,7 +92,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		}
 	}
 	addGroup("Objects", a.newPutCommand(), a.newGetCommand(), a.newStatCommand(), a.newListCommand(), a.newRemoveCommand(),
-		a.newWaitCommand(), a.newResolveCommand(), a.newWriteIDCommand(), a.newBucketCommand())
+		a.newWaitCommand(), a.newWatchCommand(), a.newResolveCommand(), a.newWriteIDCommand(), a.newBucketCommand())
 	addGroup("Runs", a.newPublishCommand(), a.newDownloadCommand())
 	addGroup("Administration", a.newStatusCommand(), a.newFsckCommand(), a.newLocateCommand(), a.newKeyCommand(),
 		a.newDrainCommand(), a.newMaintenanceCommand(), a.newRebalanceCommand(), a.newSettingsCommand())

@@ -59,6 +59,7 @@ func (h *latencyHistogram) Collect(metrics chan<- prometheus.Metric) {
 }
 
 type metrics struct {
+	watchScannedRows prometheus.Counter
 	commitLatency    *latencyHistogram
 	lookupLatency    *latencyHistogram
 	deletedFragments prometheus.Counter
@@ -78,6 +79,11 @@ func (s *Server) registerMetrics() {
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "waiters", Help: "Lookups that wait for a key."},
 		func() float64 { return float64(s.waiterCount.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "watchers", Help: "Open requests of watchers."},
+		func() float64 { return float64(s.changeLog.CountSubscriptions()) })
+	s.metrics.watchScannedRows = factory.NewCounter(prometheus.CounterOpts{
+		Name: prefix + "watch_scanned_rows_total", Help: "Rows read for watchers that the change log did not cover.",
+	})
 	addShardGauge := func(name, help string, getValue func(*shard.Stats) uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() (sum float64) {
 			for _, state := range s.shards {

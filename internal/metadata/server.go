@@ -20,6 +20,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/agent"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/metadata/changelog"
 	"github.com/curlew-genomics/cpstore/internal/metadata/control"
 	"github.com/curlew-genomics/cpstore/internal/metadata/membership"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
@@ -32,7 +33,7 @@ import (
 const maxSegmentBytes = 4 << 20
 
 // ComputeMemoryLimit returns a size that a server's live memory stays below, whatever it stores. The caches take
-// up to 1.6 x cacheBytes. The constant covers the memtables, and the limits on requests, replies and Raft's queues.
+// up to 1.65 x cacheBytes. The constant covers the memtables, and the limits on requests, replies and Raft's queues.
 func ComputeMemoryLimit(cacheBytes int64) int64 { return 2*cacheBytes + 3<<30 }
 
 // Options configures a Server.
@@ -98,6 +99,7 @@ type Server struct {
 	forwarding      lookupForwarding
 	readSessions    *readSessions
 	swaps           swapScheduler
+	changeLog       *changelog.Log
 	waiterCount     atomic.Int64
 	deleteSlots     *semaphore.Weighted
 	deletingDiskIDs sync.Map
@@ -119,6 +121,7 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 	s.fullDiskLog.Interval = time.Minute
 	s.options.FS = filesystem.RetryWhileFull(options.FS, s.waitForSpace)
 	cacheBytes := cmp.Or(options.CacheBytes, multiraft.DefaultBlockCacheBytes)
+	s.changeLog = changelog.New(cacheBytes / cacheBytesPerChangeLogByte)
 	err := adjustReserveFile(options.FS, options.Directory, cacheBytes)
 	if err != nil {
 		options.Logger.Warn("cannot adjust the reserve file", "directory", options.Directory, "error", err)
@@ -217,6 +220,7 @@ func (s *Server) registerHandlers() {
 	rpc.HandleAsync(server, protocol.Method_COPY_READ_SESSIONS, rpc.AccessNode, s.readSessions.handleCopy)
 	rpc.Handle(server, protocol.Method_RAFT_SNAPSHOT, rpc.AccessNode, trackHandler(s, s.handleRaftSnapshot))
 	rpc.Handle(server, protocol.Method_LIST_OBJECTS, rpc.AccessKey, trackHandler(s, s.handleListObjects))
+	rpc.Handle(server, protocol.Method_WATCH_OBJECTS, rpc.AccessKey, trackHandler(s, s.handleWatchObjects))
 	rpc.Handle(server, protocol.Method_LIST_UPLOADS, rpc.AccessKey, trackHandler(s, s.handleListUploads))
 	rpc.Handle(server, protocol.Method_LIST_PARTS, rpc.AccessKey, trackHandler(s, s.handleListParts))
 	rpc.Handle(server, protocol.Method_GET_OUTCOME, rpc.AccessKey, trackHandler(s, s.handleGetOutcome))

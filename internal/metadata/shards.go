@@ -69,13 +69,14 @@ func (s *Server) newStateMachine(groupID uint32, genesis *protocol.ClusterMap) m
 	state := s.getShardState(groupID)
 	// Even with the largest rows, the row caches together take half of the block cache's size.
 	cachedRowCount := int(cmp.Or(s.options.CacheBytes, multiraft.DefaultBlockCacheBytes) / 2 / shard.MaxCachedRowBytes)
-	machine := shard.New(groupID, shard.Options{
-		KeyPrefix: multiraft.KeyPrefix(groupID), OnKeysChanged: state.waiters.wakeKeys,
+	recorder := &changeRecorder{state: state, changeLog: s.changeLog}
+	recorder.Shard = shard.New(groupID, shard.Options{
+		KeyPrefix: multiraft.KeyPrefix(groupID), OnKeysChanged: recorder.recordKeys,
 		CachedRowCount: cachedRowCount / s.getShardCount(genesis),
 		GetBucket:      func(bucketID uint32) *protocol.Bucket { return s.options.Router.View().Bucket(bucketID) },
 	})
-	state.machine.Store(machine)
-	return machine
+	state.machine.Store(recorder.Shard)
+	return recorder
 }
 
 // getShardCount may be called before the server has joined. A store that joined a formed cluster may have no
@@ -95,6 +96,7 @@ func (s *Server) handleLeaderChange(groupID uint32, isLeader bool) {
 	if state := s.getShardState(groupID); state.isLeader() != isLeader {
 		state.leadershipChangeCount.Add(1)
 		state.waiters.wakeAll()
+		s.changeLog.SetLeader(groupID, isLeader)
 		s.readSessions.reportLeaderChange()
 	}
 }
@@ -139,14 +141,18 @@ func (s *Server) confirmShards(ctx context.Context, shardIDs []uint32) (reads []
 			if c.err == nil {
 				reads = append(reads, s.shards[c.shardID].beginRead())
 			} else {
-				status, _ := s.host.GetStatus(c.shardID)
-				redirects = append(redirects, &protocol.Redirect{ShardId: c.shardID, LeaderNodeId: status.LeaderNodeID})
+				redirects = append(redirects, s.newRedirect(c.shardID))
 			}
 		case <-ctx.Done():
 			return nil, nil, ctx.Err()
 		}
 	}
 	return reads, redirects, nil
+}
+
+func (s *Server) newRedirect(shardID uint32) *protocol.Redirect {
+	status, _ := s.host.GetStatus(shardID)
+	return &protocol.Redirect{ShardId: shardID, LeaderNodeId: status.LeaderNodeID}
 }
 
 // checkResults is checkResult for several shards.

@@ -48,6 +48,7 @@ const (
 	Method_CHECK_SHARD      Method = 28
 	Method_FORWARD_LOOKUPS  Method = 29
 	Method_COMPARE_DIGESTS  Method = 34
+	Method_WATCH_OBJECTS    Method = 37
 	// Every metadata server.
 	Method_WATCH_MAP          Method = 40 // Returns ClusterMap.
 	Method_RAFT_MESSAGES      Method = 41 // One-way; the payload is a multiraft batch.
@@ -99,6 +100,7 @@ var (
 		28:  "CHECK_SHARD",
 		29:  "FORWARD_LOOKUPS",
 		34:  "COMPARE_DIGESTS",
+		37:  "WATCH_OBJECTS",
 		40:  "WATCH_MAP",
 		41:  "RAFT_MESSAGES",
 		42:  "RAFT_SNAPSHOT",
@@ -144,6 +146,7 @@ var (
 		"CHECK_SHARD":        28,
 		"FORWARD_LOOKUPS":    29,
 		"COMPARE_DIGESTS":    34,
+		"WATCH_OBJECTS":      37,
 		"WATCH_MAP":          40,
 		"RAFT_MESSAGES":      41,
 		"RAFT_SNAPSHOT":      42,
@@ -656,7 +659,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12'\n" +
 	"\x06method\x18\x06 \x01(\x0e2\x0f.cpstore.MethodR\x06method\x12\x17\n" +
 	"\acall_id\x18\a \x01(\x04R\x06callId\x12%\n" +
-	"\x0eaccepts_timing\x18\b \x01(\bR\racceptsTiming*\xa8\x06\n" +
+	"\x0eaccepts_timing\x18\b \x01(\bR\racceptsTiming*\xbb\x06\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -679,7 +682,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\x10REPORT_FRAGMENTS\x10\x1b\x12\x0f\n" +
 	"\vCHECK_SHARD\x10\x1c\x12\x13\n" +
 	"\x0fFORWARD_LOOKUPS\x10\x1d\x12\x13\n" +
-	"\x0fCOMPARE_DIGESTS\x10\"\x12\r\n" +
+	"\x0fCOMPARE_DIGESTS\x10\"\x12\x11\n" +
+	"\rWATCH_OBJECTS\x10%\x12\r\n" +
 	"\tWATCH_MAP\x10(\x12\x11\n" +
 	"\rRAFT_MESSAGES\x10)\x12\x11\n" +
 	"\rRAFT_SNAPSHOT\x10*\x12\x0f\n" +

@@ -171,7 +171,7 @@ func TestRPCListenersRefuseBadCredentials(t *testing.T) {
 func TestAccessKeyReachesOnlyListedMethods(t *testing.T) {
 	expected := []string{
 		"WRITE_FRAGMENT", "READ_FRAGMENT", "PROPOSE", "LOOKUP", "LIST_OBJECTS", "LIST_UPLOADS", "LIST_PARTS", "GET_OUTCOME",
-		"REPORT_FRAGMENTS", "WATCH_MAP", "GET_MAP", "CREATE_BUCKET", "UPDATE_BUCKET", "DELETE_BUCKET",
+		"WATCH_OBJECTS", "REPORT_FRAGMENTS", "WATCH_MAP", "GET_MAP", "CREATE_BUCKET", "UPDATE_BUCKET", "DELETE_BUCKET",
 	}
 	runWithAndWithoutTLS(t, func(f *fixture) {
 		pool := f.newPool(f.user, f.tlsConfig)

@@ -90,6 +90,9 @@ func PruneBuckets(buckets []*protocol.Bucket, prunedEpoch uint64) []*protocol.Bu
 // A process may have cached records that the recovery lost, so a Delta that may span one is the complete map.
 const RecoveryEpochGap = 1 << 21
 
+// GetRecoveryEpoch returns the epoch of the last recovery, which applies to all groups, or 0.
+func (v *View) GetRecoveryEpoch() uint64 { return v.Group(0).GetRecovery().GetEpoch() }
+
 // MayBeRecoveredSince reports whether a recovery may lie between epoch and v.
 func (v *View) MayBeRecoveredSince(epoch uint64) bool { return epoch+RecoveryEpochGap/2 <= v.Epoch() }
 

@@ -5,6 +5,7 @@ package multiraft
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -39,4 +40,18 @@ func KeyPrefix(groupID uint32) []byte { return makeGroupKey(groupID, keyTagState
 
 func makeGroupKey(groupID uint32, tag byte) []byte {
 	return append(binary.BigEndian.AppendUint32(make([]byte, 0, 5), groupID), tag)
+}
+
+// ReadAppliedIndex returns the index of the last entry of a group that the state in reader reflects, or 0.
+func ReadAppliedIndex(reader pebble.Reader, groupID uint32) (uint64, error) {
+	encoded, closer, err := reader.Get(makeGroupKey(groupID, keyTagAppliedState))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	defer closer.Close()
+	state, err := decodeAppliedState(encoded)
+	return state.index, err
 }

@@ -137,7 +137,9 @@ func (t *transaction) replaceVersion(previous, next *row.Version) {
 		t.deleteRow(key)
 	} else {
 		t.setRow(key, next)
-		t.changedKeys = append(t.changedKeys, ChangedKey{BucketID: t.command.BucketId, Key: t.command.Key, Version: t.index})
+		t.changedKeys = append(t.changedKeys, ChangedKey{
+			BucketID: t.command.BucketId, Key: t.command.Key, Version: t.index, Object: next.Object,
+		})
 	}
 	if previous != nil {
 		t.retireVersion(previous)

@@ -24,6 +24,8 @@ type ChangedKey struct {
 	BucketID uint32
 	Key      string
 	Version  uint64
+	// Object belongs to the receiver of OnKeysChanged.
+	Object *protocol.Object
 }
 
 // Options configures a Shard.
@@ -142,6 +144,7 @@ func (s *Shard) Publish() {
 	if len(s.changedKeys) > 0 && s.onKeysChanged != nil {
 		s.onKeysChanged(s.changedKeys)
 	}
+	clear(s.changedKeys)
 	s.changedKeys = s.changedKeys[:0]
 }
 

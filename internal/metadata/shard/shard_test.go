@@ -251,7 +251,10 @@ func TestPublishReportsChangedKeys(t *testing.T) {
 	r.shard.onKeysChanged = func(keys []ChangedKey) { changes = append(changes, keys...) }
 	_, version := r.putObject("key")
 	r.applyTick(0)
-	require.Equal(t, []ChangedKey{{BucketID: testBucketID, Key: "key", Version: version}}, changes)
+	require.Len(t, changes, 1)
+	object := changes[0].Object
+	require.Equal(t, version, object.Version)
+	require.Equal(t, ChangedKey{BucketID: testBucketID, Key: "key", Version: version, Object: object}, changes[0])
 }
 
 func TestRemovedReplicaAnswersPending(t *testing.T) {

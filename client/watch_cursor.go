@@ -1,0 +1,177 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	watchCursorVersion = 1
+	// maxWatchCursorBytes allows each shard a scan_key in which JSON escapes every byte.
+	maxWatchCursorBytes = 8 * MaxKeyBytes * protocol.MaxShardCount
+)
+
+// watchCursor is the format in docs/watch.md.
+type watchCursor struct {
+	FormatVersion int    `json:"format_version"`
+	Bucket        string `json:"bucket"`
+	Prefix        string `json:"prefix"`
+	Suffix        string `json:"suffix"`
+	watchHistory
+	// Shards is indexed by shard ID.
+	Shards []shardPosition `json:"shards"`
+}
+
+// watchHistory identifies the sequence of commits that a cursor's indexes refer to.
+type watchHistory struct {
+	BucketID      uint32 `json:"bucket_id"`
+	CreatedUnixMs int64  `json:"bucket_created_unix_ms"`
+	DeletionEpoch uint64 `json:"deletion_epoch"`
+	RecoveryEpoch uint64 `json:"recovery_epoch"`
+}
+
+// shardPosition has the fields of a protocol.WatchPosition.
+type shardPosition struct {
+	NextIndex    uint64 `json:"next_index"`
+	ScanEndIndex uint64 `json:"scan_end_index,omitzero"`
+	ScanKey      string `json:"scan_key,omitzero"`
+}
+
+func getWatchHistory(view *clustermap.View, bucketName string) (watchHistory, error) {
+	bucket, err := findBucket(view, bucketName)
+	return watchHistory{
+		BucketID: bucket.GetId(), CreatedUnixMs: bucket.GetCreatedUnixMs(),
+		DeletionEpoch: bucket.GetLastDeletionEpoch(), RecoveryEpoch: view.GetRecoveryEpoch(),
+	}, err
+}
+
+// checkCurrent explains why a cursor of h is invalid in the current history, or returns nil.
+func (h watchHistory) checkCurrent(current watchHistory) error {
+	switch {
+	case h == current:
+		return nil
+	case h.RecoveryEpoch != current.RecoveryEpoch:
+		return fmt.Errorf("%w: the metadata has been recovered from a copy, which may lack reported commits",
+			ErrInvalidCursor)
+	}
+	return fmt.Errorf("%w: the bucket has been deleted and created again, or belongs to another cluster",
+		ErrInvalidCursor)
+}
+
+// newWatchCursor returns a cursor that covers no commit.
+func newWatchCursor(view *clustermap.View, bucket string, options WatchOptions) (*watchCursor, error) {
+	history, err := getWatchHistory(view, bucket)
+	initial := []shardPosition{{NextIndex: protocol.FirstWatchIndex}}
+	return &watchCursor{
+		FormatVersion: watchCursorVersion, Bucket: bucket, Prefix: options.Prefix, Suffix: options.Suffix,
+		watchHistory: history, Shards: slices.Repeat(initial, int(view.Settings().ShardCount)),
+	}, err
+}
+
+// loadWatchCursor returns the cursor that options give, or nil if there is none.
+func loadWatchCursor(options WatchOptions) (*watchCursor, error) {
+	switch {
+	case (len(options.Cursor) > 0) && (options.CursorFile != ""):
+		return nil, fmt.Errorf("%w: both Cursor and CursorFile are set", ErrInvalidArgument)
+	case options.CursorFile == "":
+		return decodeWatchCursor(options.Cursor)
+	}
+	file, err := os.Open(options.CursorFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	encoded, err := io.ReadAll(io.LimitReader(file, maxWatchCursorBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	return decodeWatchCursor(encoded)
+}
+
+// decodeWatchCursor returns nil for an empty input, such as a file from mktemp.
+func decodeWatchCursor(encoded []byte) (*watchCursor, error) {
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	if len(encoded) > maxWatchCursorBytes {
+		return nil, fmt.Errorf("%w: it exceeds %d bytes", ErrInvalidCursor, maxWatchCursorBytes)
+	}
+	cursor := &watchCursor{}
+	err := json.Unmarshal(encoded, cursor)
+	// A later version may give a field another type. Unmarshal then still decodes the other fields.
+	hasVersion := (err == nil) || (cursor.FormatVersion != 0)
+	if hasVersion && (cursor.FormatVersion != watchCursorVersion) {
+		return nil, fmt.Errorf("%w: format_version is %d, expected %d",
+			ErrInvalidCursor, cursor.FormatVersion, watchCursorVersion)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidCursor, err)
+	}
+	return cursor, nil
+}
+
+func (c *watchCursor) encode() []byte {
+	encoded, _ := json.Marshal(c) // Strings and integers always encode.
+	return append(encoded, '\n')
+}
+
+func (c *watchCursor) clone() *watchCursor {
+	cloned := *c
+	cloned.Shards = slices.Clone(c.Shards)
+	return &cloned
+}
+
+// resumeFrom takes the positions of stored, if that belongs to the same watch.
+func (c *watchCursor) resumeFrom(stored *watchCursor) error {
+	if (stored.Bucket != c.Bucket) || (stored.Prefix != c.Prefix) || (stored.Suffix != c.Suffix) {
+		return fmt.Errorf("%w: it belongs to bucket %.80q, prefix %.1100q and suffix %.1100q",
+			ErrInvalidCursor, stored.Bucket, stored.Prefix, stored.Suffix)
+	}
+	if err := stored.checkCurrent(c.watchHistory); err != nil {
+		return err
+	}
+	if len(stored.Shards) != len(c.Shards) {
+		return fmt.Errorf("%w: it has %d shards, expected %d", ErrInvalidCursor, len(stored.Shards), len(c.Shards))
+	}
+	shardCount := uint32(len(c.Shards))
+	positions := stored.newRequest(listShardIDs(shardCount)).Positions
+	if err := protocol.ValidateWatchPositions(positions, shardCount); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidCursor, err)
+	}
+	c.Shards = stored.Shards
+	return nil
+}
+
+// newRequest returns a request that does not wait. shardIDs must be sorted.
+func (c *watchCursor) newRequest(shardIDs []uint32) *protocol.WatchObjectsRequest {
+	request := &protocol.WatchObjectsRequest{
+		BucketId: c.BucketID, Prefix: c.Prefix, Suffix: c.Suffix,
+		DeletionEpoch: c.DeletionEpoch, RecoveryEpoch: c.RecoveryEpoch,
+		Positions: make([]*protocol.WatchPosition, len(shardIDs)),
+	}
+	for index, shardID := range shardIDs {
+		position := c.Shards[shardID]
+		request.Positions[index] = &protocol.WatchPosition{
+			ShardId: shardID, NextIndex: position.NextIndex,
+			ScanEndIndex: position.ScanEndIndex, ScanKey: position.ScanKey,
+		}
+	}
+	return request
+}
+
+func (c *watchCursor) setPositions(positions []*protocol.WatchPosition) {
+	for _, position := range positions {
+		c.Shards[position.ShardId] = shardPosition{position.NextIndex, position.ScanEndIndex, position.ScanKey}
+	}
+}

@@ -1,0 +1,238 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	// maxWatchWait is how long a server holds a long poll, and so the age of an idle watcher's positions.
+	maxWatchWait = 10 * time.Second
+	// watchCheckInterval is how often a watcher compares its long polls with the cached leaders and map.
+	watchCheckInterval = 250 * time.Millisecond
+)
+
+// watchPoller keeps one long poll open at each metadata server, for all the shards that the server leads.
+//
+// Each shard is in exactly one of four states: in a long poll, in a search for its leader, in an element of results,
+// or in idleShardIDs. So at most one response is ever based on a position. Only receiveResponses starts further
+// requests, which bounds the memory of a watcher that is not read.
+type watchPoller struct {
+	client *Client
+	ctx    context.Context
+	cancel context.CancelFunc
+	calls  sync.WaitGroup
+	// results has room for one element per shard, so a send never blocks.
+	results chan watchResult
+
+	// The remaining fields belong to the caller of receiveResponses.
+	cursor *watchCursor
+	ticker *time.Ticker
+	// polls and idleShardIDs are keyed by the address of the shards' leader.
+	polls        map[string]*longPoll
+	idleShardIDs map[string][]uint32
+}
+
+type longPoll struct {
+	shardIDs []uint32
+	cancel   context.CancelFunc
+	// isSuperseded means that the poll was cancelled only to add shards to it.
+	isSuperseded bool
+}
+
+// watchResult has either response or err. poll is nil for a result of a search, whose error is final.
+type watchResult struct {
+	address  string
+	poll     *longPoll
+	response *protocol.WatchObjectsResponse
+	err      error
+}
+
+func startWatchPoller(client *Client, cursor *watchCursor) *watchPoller {
+	p := &watchPoller{
+		client: client, cursor: cursor, results: make(chan watchResult, len(cursor.Shards)),
+		ticker: time.NewTicker(watchCheckInterval), polls: map[string]*longPoll{}, idleShardIDs: map[string][]uint32{},
+	}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.startLeaderSearch(listShardIDs(uint32(len(cursor.Shards))))
+	return p
+}
+
+func (p *watchPoller) close() {
+	p.cancel()
+	p.ticker.Stop()
+	p.calls.Wait()
+}
+
+// receiveResponses waits for at most watchCheckInterval, and passes the events of the responses that have arrived to
+// consume. It advances the cursor past the events that consume accepts. An error is final.
+func (p *watchPoller) receiveResponses(ctx context.Context, consume func([]*protocol.WatchEvent) error) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-p.ticker.C:
+		p.cancelMisdirectedPolls()
+		return p.checkCursor()
+	case result := <-p.results:
+		err := p.handleResult(result, consume)
+		for count := len(p.results); (count > 0) && (err == nil); count-- {
+			err = p.handleResult(<-p.results, consume)
+		}
+		if err != nil {
+			// The map explains a failure better than a server's refusal does.
+			return cmp.Or(p.checkCursor(), err)
+		}
+		p.startLongPolls()
+		return nil
+	}
+}
+
+// checkCursor returns an error if the watch cannot continue according to the cached map.
+func (p *watchPoller) checkCursor() error {
+	if p.client.isClosed.Load() {
+		return ErrClosed
+	}
+	current, err := getWatchHistory(p.client.router.View(), p.cursor.Bucket)
+	if err != nil {
+		return err
+	}
+	return p.cursor.checkCurrent(current)
+}
+
+func (p *watchPoller) handleResult(result watchResult, consume func([]*protocol.WatchEvent) error) error {
+	address := result.address
+	if result.poll != nil {
+		delete(p.polls, address)
+	}
+	switch {
+	case result.err == nil:
+		return p.handleResponse(result, consume)
+	case result.poll == nil:
+		return result.err
+	case result.poll.isSuperseded:
+		p.idleShardIDs[address] = append(p.idleShardIDs[address], result.poll.shardIDs...)
+	default:
+		// The search repeats the request, and so decides whether the error is final.
+		p.startLeaderSearch(result.poll.shardIDs)
+	}
+	return nil
+}
+
+func (p *watchPoller) handleResponse(result watchResult, consume func([]*protocol.WatchEvent) error) error {
+	response := result.response
+	err := consume(response.Events)
+	if err != nil {
+		return err
+	}
+	p.cursor.setPositions(response.Positions)
+	shardIDs := slices.Grow(p.idleShardIDs[result.address], len(response.Positions))
+	for _, position := range response.Positions {
+		shardIDs = append(shardIDs, position.ShardId)
+	}
+	if len(shardIDs) > 0 {
+		p.idleShardIDs[result.address] = shardIDs
+	}
+	// A search follows its own redirects.
+	if (result.poll != nil) && (len(response.Redirects) > 0) {
+		var redirectedIDs []uint32
+		for _, redirect := range response.Redirects {
+			redirectedIDs = append(redirectedIDs, redirect.ShardId)
+		}
+		p.startLeaderSearch(redirectedIDs)
+	}
+	return nil
+}
+
+// startLongPolls sends the idle shards to their leaders. Those of a server that has a poll wait for its cancellation.
+func (p *watchPoller) startLongPolls() {
+	for address, shardIDs := range p.idleShardIDs {
+		poll := p.polls[address]
+		if poll != nil {
+			poll.isSuperseded = true
+			poll.cancel()
+			continue
+		}
+		delete(p.idleShardIDs, address)
+		slices.Sort(shardIDs)
+		p.startLongPoll(address, shardIDs)
+	}
+}
+
+func (p *watchPoller) startLongPoll(address string, shardIDs []uint32) {
+	request := p.cursor.newRequest(shardIDs)
+	request.WaitMs = uint32(async.AddJitter(maxWatchWait, 75, 100).Milliseconds())
+	ctx, cancel := context.WithTimeout(p.ctx, maxWatchWait+p.client.timeout)
+	poll := &longPoll{shardIDs: shardIDs, cancel: cancel}
+	p.polls[address] = poll
+	p.calls.Go(func() {
+		defer cancel()
+		response, err := p.client.callWatch(ctx, address, request)
+		if err != nil {
+			sleepBeforeRetry(ctx, 0)
+		}
+		p.results <- watchResult{address: address, poll: poll, response: response, err: err}
+	})
+}
+
+// cancelMisdirectedPolls ends the polls whose server is silent, or no longer the cached leader of all their shards.
+func (p *watchPoller) cancelMisdirectedPolls() {
+	router := p.client.router
+	for address, poll := range p.polls {
+		hasOtherLeader := func(shardID uint32) bool {
+			leaderAddress := router.GetLeaderAddress(shardID)
+			return (leaderAddress != address) && (leaderAddress != "")
+		}
+		if !router.Pool().IsResponsive(address) || slices.ContainsFunc(poll.shardIDs, hasOtherLeader) {
+			poll.cancel()
+		}
+	}
+}
+
+// startLeaderSearch sends requests that do not wait, until each shard's leader has answered one.
+// It passes each answer on at once, so that a shard without a leader delays no other.
+func (p *watchPoller) startLeaderSearch(shardIDs []uint32) {
+	cursor := p.cursor.clone()
+	callServer := func(ctx context.Context, address string, shardIDs []uint32) ([]*protocol.Redirect, error) {
+		ctx, cancel := p.client.limitStep(ctx)
+		defer cancel()
+		response, err := p.client.callWatch(ctx, address, cursor.newRequest(shardIDs))
+		if err != nil {
+			return nil, err
+		}
+		if len(response.Positions) > 0 {
+			p.results <- watchResult{address: address, response: response}
+		}
+		return response.Redirects, nil
+	}
+	p.calls.Go(func() {
+		warningTimer := time.AfterFunc(p.client.timeout, func() {
+			p.client.logger.Warn("the watch cannot reach the leader of every shard, and keeps trying",
+				"bucket", cursor.Bucket, "prefix", cursor.Prefix)
+		})
+		defer warningTimer.Stop()
+		err := p.client.router.CallShards(p.ctx, shardIDs, callServer)
+		if protocol.GetCode(err) == protocol.Code_PRECONDITION_FAILED {
+			p.results <- watchResult{err: fmt.Errorf("%w: %w", ErrInvalidCursor, err)}
+		} else if err != nil {
+			p.results <- watchResult{err: convertError(p.ctx, err, ErrUnavailable)}
+		}
+	})
+}
+
+func (c *Client) callWatch(
+	ctx context.Context, address string, request *protocol.WatchObjectsRequest,
+) (*protocol.WatchObjectsResponse, error) {
+	response := &protocol.WatchObjectsResponse{}
+	_, err := c.router.Pool().Call(ctx, address, rpc.Request{
+		Method: protocol.Method_WATCH_OBJECTS, Message: request, Response: response, IsBackground: request.WaitMs > 0,
+	})
+	return response, err
+}

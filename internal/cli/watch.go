@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-genomics/cpstore/client"
+)
+
+// idleSaveInterval keeps the cursor file of an idle watch recent, so that a restart needs no scan of the prefix.
+const idleSaveInterval = 5 * time.Second
+
+func (a *application) newWatchCommand() *cobra.Command {
+	var options client.WatchOptions
+	command := &cobra.Command{
+		Use:   "watch BUCKET[/PREFIX]",
+		Short: "Print the objects under a prefix, and then each commit",
+		Long: `Print one line for each object under the prefix, and then for each commit, until interrupted.
+No version that stays current is missed. Deletes are not printed.
+
+With --cursor-file, the command resumes where it stopped. After a crash, it may repeat its last lines.`,
+		Example: "  cpstore watch runs/2027/ --suffix /manifest.json --cursor-file runs.cursor --json",
+		Args:    cobra.ExactArgs(1),
+		RunE: a.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+			bucket, prefix, _ := strings.Cut(arguments[0], "/")
+			options.Prefix = prefix
+			err := a.runWatch(ctx, store, bucket, options)
+			if errors.Is(err, client.ErrInvalidCursor) && (options.CursorFile != "") {
+				return fmt.Errorf("%w; to start a new watch, remove %q or name another --cursor-file",
+					err, options.CursorFile)
+			}
+			return err
+		}),
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Suffix, "suffix", "", "print only the keys that end with `SUFFIX`")
+	flags.StringVar(&options.CursorFile, "cursor-file", "", "save the position in `FILE`, and resume from it")
+	flags.BoolVar(&options.SkipExisting, "skip-existing", false, "without a saved position, print only later commits")
+	return command
+}
+
+func (a *application) runWatch(
+	ctx context.Context, store *client.Client, bucket string, options client.WatchOptions,
+) error {
+	watcher, err := store.Watch(ctx, bucket, options)
+	if err != nil {
+		return err
+	}
+	defer watcher.Close()
+	for ctx.Err() == nil {
+		err = a.printNextObjects(ctx, watcher)
+		if err != nil {
+			return err
+		}
+		// The cursor is saved after the lines are written, so a crash may repeat lines but omits none.
+		err = watcher.SaveCursor()
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// printNextObjects prints nothing, and succeeds, if ctx ends or idleSaveInterval passes first.
+func (a *application) printNextObjects(ctx context.Context, watcher *client.Watcher) error {
+	ctx, cancel := context.WithTimeout(ctx, idleSaveInterval)
+	defer cancel()
+	objects, err := watcher.ReadObjects(ctx)
+	if (err != nil) && (ctx.Err() == nil) {
+		return err
+	}
+	for _, object := range objects {
+		// Each line is one write, so that a killed command leaves no partial line in a pipe.
+		err = a.printObject(object)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

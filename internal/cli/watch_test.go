@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+)
+
+// runWatch runs a watch of runs/a/ with a cursor file, and interrupts it after a minute.
+func (f *fixture) runWatch(stdout io.Writer, cursorPath string) (exitCode int) {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	defer time.AfterFunc(time.Minute, cancel).Stop()
+	app := &application{
+		stdout: stdout, stderr: f.t.Output(), signals: absentSignals{},
+		loadConfig: func(string) (client.Config, error) { return f.NewClientConfig("client"), nil },
+	}
+	return app.runCommandLine(ctx, []string{
+		"--config", "simulated.toml", "watch", "runs/a/", "--suffix", ".json", "--cursor-file", cursorPath, "--json",
+	})
+}
+
+func TestWatchPrintsEachCommitOnceAcrossRestarts(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		cursorPath := filepath.Join(t.TempDir(), "cursor")
+		f.runCommand(exitSuccess, "put", "-", "runs/a/reads.bam")
+		for _, key := range []string{"a/1.json", "a/2.json", "a/1.json"} {
+			var committed, printed objectResult
+			f.decodeResult(&committed, "put", "-", "runs/"+key)
+
+			reader, closedPipe := io.Pipe()
+			require.NoError(t, reader.Close())
+			require.Equal(t, exitFailure, f.runWatch(closedPipe, cursorPath))
+
+			var stdout strings.Builder
+			require.Equal(t, exitInterrupted, f.runWatch(&stdout, cursorPath))
+			require.NoError(t, json.Unmarshal([]byte(stdout.String()), &printed), "expected exactly one line")
+			require.Equal(t, committed, printed)
+		}
+	})
+}
+
+func TestWatchKeepsFileThatIsNoCursor(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		path := filepath.Join(t.TempDir(), "samples.csv")
+		require.NoError(t, os.WriteFile(path, []byte("sample,lane\n"), 0o600))
+		output := f.runCommand(exitFailure, "watch", "runs", "--cursor-file", path)
+		require.Contains(t, output.stderr, "invalid watch cursor")
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, "sample,lane\n", string(content))
+
+		output = f.runCommand(exitFailure, "watch", "runs", "--cursor-file", filepath.Join(t.TempDir(), "absent", "c"))
+		require.Contains(t, output.stderr, "save the cursor")
+		f.runCommand(exitNotFound, "watch", "absent/prefix")
+	})
+}

@@ -1,0 +1,146 @@
+// Package changelog keeps the recent commits of a metadata server's replicas in memory, and wakes the requests that
+// wait for one. It is a cache: a watcher whose position precedes it scans the shard instead. See docs/watch.md.
+//
+// Followers record their commits too, so that watchers need no scan after a failover. The package holds no state
+// for a watcher between its requests.
+package changelog
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+)
+
+// changeOverheadBytes is the size of a Change and of its element of Log.order, with the slices' unused capacity.
+const changeOverheadBytes = 128
+
+// Change is one commit. It is immutable.
+type Change struct {
+	BucketID uint32
+	Key      string
+	Version  uint64
+	// EncodedObject is the object field of a protocol.WatchEvent.
+	EncodedObject []byte
+}
+
+func (c *Change) computeSize() int64 {
+	return int64(changeOverheadBytes + len(c.Key) + len(c.EncodedObject))
+}
+
+// Window is an immutable view of one replica's recent commits.
+type Window struct {
+	// Changes holds every commit with a version in [FirstIndex, EndIndex), in order of version.
+	Changes    []Change
+	FirstIndex uint64
+	// Every entry below EndIndex is applied to the database.
+	EndIndex uint64
+	IsLeader bool
+}
+
+// ListChanges returns the commits from firstIndex on, which must not be below w.FirstIndex.
+func (w *Window) ListChanges(firstIndex uint64) []Change {
+	offset, _ := slices.BinarySearchFunc(w.Changes, firstIndex, func(change Change, index uint64) int {
+		return cmp.Compare(change.Version, index)
+	})
+	return w.Changes[offset:]
+}
+
+// replicaLog shares the array of Changes with the windows that were copied from it, so it never overwrites an element.
+type replicaLog struct {
+	Window
+	// evictedCount bounds the evicted elements that the array of Changes still references.
+	evictedCount int
+}
+
+// Log is safe for concurrent use.
+type Log struct {
+	maxBytes int64
+
+	mutex sync.Mutex
+	// replicas is indexed by shard ID.
+	replicas []replicaLog
+	// order has one element for each change, the oldest first. Those of a reset replica stay until their eviction.
+	order     []changeReference
+	sizeBytes int64
+	waiters   waiterIndex
+}
+
+type changeReference struct {
+	shardID   uint32
+	sizeBytes uint32
+	version   uint64
+}
+
+// New returns a log that evicts the oldest changes of any replica above maxBytes.
+func New(maxBytes int64) *Log {
+	return &Log{maxBytes: maxBytes, waiters: newWaiterIndex()}
+}
+
+// getReplicaLocked returns a pointer that is valid until its next call.
+func (l *Log) getReplicaLocked(shardID uint32) *replicaLog {
+	for int(shardID) >= len(l.replicas) {
+		l.replicas = append(l.replicas, replicaLog{})
+	}
+	return &l.replicas[shardID]
+}
+
+// ResetReplica records that a replica has loaded the state after appliedIndex, at its start or from a snapshot.
+func (l *Log) ResetReplica(shardID uint32, appliedIndex uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.wakeAllLocked()
+	replica := l.getReplicaLocked(shardID)
+	replica.Changes = nil
+	replica.FirstIndex = appliedIndex + 1
+	replica.EndIndex = appliedIndex + 1
+}
+
+// SetLeader records whether the server leads a shard. Only a leader's commits wake subscriptions.
+func (l *Log) SetLeader(shardID uint32, isLeader bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !isLeader {
+		l.wakeAllLocked()
+	}
+	l.getReplicaLocked(shardID).IsLeader = isLeader
+}
+
+// AppendChanges records all commits of a replica since its previous call or reset, up to appliedIndex.
+// It does not retain the slice.
+func (l *Log) AppendChanges(shardID uint32, changes []Change, appliedIndex uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	replica := l.getReplicaLocked(shardID)
+	if replica.IsLeader {
+		// The subscriptions must get the end index from before the changes.
+		l.wakeMatchingLocked(changes)
+	}
+	replica.Changes = append(replica.Changes, changes...)
+	replica.EndIndex = appliedIndex + 1
+	for _, change := range changes {
+		sizeBytes := change.computeSize()
+		l.order = append(l.order, changeReference{shardID, uint32(sizeBytes), change.Version})
+		l.sizeBytes += sizeBytes
+	}
+	for l.sizeBytes > l.maxBytes {
+		l.evictOldestLocked()
+	}
+}
+
+func (l *Log) evictOldestLocked() {
+	oldest := l.order[0]
+	l.order = l.order[1:]
+	l.sizeBytes -= int64(oldest.sizeBytes)
+	replica := &l.replicas[oldest.shardID]
+	if (len(replica.Changes) == 0) || (replica.Changes[0].Version != oldest.version) {
+		return // ResetReplica has removed the change.
+	}
+	replica.Changes = replica.Changes[1:]
+	replica.FirstIndex = oldest.version + 1
+	replica.evictedCount++
+	if replica.evictedCount > len(replica.Changes)/4 {
+		// Unlike slices.Clone, this releases the array of an empty slice too.
+		replica.Changes = append([]Change(nil), replica.Changes...)
+		replica.evictedCount = 0
+	}
+}

@@ -1,0 +1,223 @@
+package metadata
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/metadata/changelog"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// maxWatchPageBytes bounds the events of a response from the change log, and again those from scans.
+const maxWatchPageBytes = 128 << 10
+
+// watchQuery is one WATCH_OBJECTS request. It advances the request's positions in place, each together with the
+// events that it passes. docs/watch.md has the safety argument.
+type watchQuery struct {
+	server   *Server
+	call     *rpc.Call
+	request  *protocol.WatchObjectsRequest
+	filter   changelog.Filter
+	response *protocol.WatchObjectsResponse
+	// remainingBytes is the unused part of maxWatchPageBytes.
+	remainingBytes int
+}
+
+func (s *Server) handleWatchObjects(
+	ctx context.Context, call *rpc.Call, request *protocol.WatchObjectsRequest,
+) (rpc.Message, error) {
+	q := &watchQuery{
+		server: s, call: call, request: request, response: &protocol.WatchObjectsResponse{},
+		filter: changelog.Filter{BucketID: request.BucketId, Prefix: request.Prefix, Suffix: request.Suffix},
+	}
+	if err := q.checkAccess(); err != nil {
+		return nil, err
+	}
+	if err := q.validateRequest(); err != nil {
+		return nil, err
+	}
+	run := q.waitForEvents
+	if request.SkipsExisting {
+		run = q.skipExisting
+	}
+	err := run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The key may have been revoked, or the bucket replaced, while the request waited.
+	return q.response, q.checkAccess()
+}
+
+// checkAccess checks the grant, and that the positions belong to the present bucket and the present logs.
+func (q *watchQuery) checkAccess() error {
+	view := q.server.options.Router.View()
+	request := q.request
+	if err := q.server.authorizeBucket(view, q.call.KeyID(), request.BucketId, clustermap.Read); err != nil {
+		return err
+	}
+	bucket := view.Bucket(request.BucketId)
+	if bucket.IsDeleted || (bucket.GetLastDeletionEpoch() != request.DeletionEpoch) ||
+		(view.GetRecoveryEpoch() != request.RecoveryEpoch) {
+		return protocol.Errorf(protocol.Code_STALE_MAP,
+			"deletion_epoch %d or recovery_epoch %d does not match the cluster map at epoch %d",
+			request.DeletionEpoch, request.RecoveryEpoch, view.Epoch())
+	}
+	return nil
+}
+
+func (q *watchQuery) validateRequest() error {
+	if err := protocol.ValidateWatchFilter(q.request.Prefix, q.request.Suffix); err != nil {
+		return err
+	}
+	return protocol.ValidateWatchPositions(q.request.Positions, uint32(len(q.server.shards)))
+}
+
+func (q *watchQuery) skipExisting(ctx context.Context) error {
+	var shardIDs []uint32
+	for _, position := range q.request.Positions {
+		shardIDs = append(shardIDs, position.ShardId)
+	}
+	reads, redirects, err := q.server.confirmShards(ctx, shardIDs)
+	if err != nil {
+		return err
+	}
+	q.response.Redirects = redirects
+	for _, read := range reads {
+		position := &protocol.WatchPosition{ShardId: read.shard.id}
+		position.NextIndex, err = q.readEndIndex(read)
+		if err != nil {
+			return err
+		}
+		q.response.Positions = append(q.response.Positions, position)
+	}
+	return nil
+}
+
+// readEndIndex returns the index after the shard's last applied entry.
+func (q *watchQuery) readEndIndex(read shardRead) (uint64, error) {
+	appliedIndex, err := multiraft.ReadAppliedIndex(q.server.host.DB(), read.shard.id)
+	return appliedIndex + 1, read.checkResult(err)
+}
+
+// waitForEvents fills the response once it has an event, a redirect or an unfinished scan, or wait_ms has passed.
+func (q *watchQuery) waitForEvents(ctx context.Context) error {
+	deadline := time.Now().Add(min(time.Duration(q.request.WaitMs)*time.Millisecond, maxWaitTime))
+	for {
+		subscription, err := q.server.changeLog.Subscribe(q.filter, q.request.Positions)
+		if err != nil {
+			return err
+		}
+		isScanning, err := q.readEvents(ctx, subscription.Windows)
+		hasResult := isScanning || (len(q.response.Events) > 0) || (len(q.response.Redirects) > 0)
+		if (err != nil) || hasResult || !time.Now().Before(deadline) {
+			subscription.Close()
+			return err
+		}
+		err = async.WaitForSignal(ctx, subscription.GetSignal(), time.Until(deadline))
+		endIndexes := subscription.Close()
+		if err != nil {
+			return protocol.Errorf(protocol.Code_UNAVAILABLE, "the watch request was interrupted: %v", err)
+		}
+		// Every position was at the end of its window, so it passes no matching commit. The change log may have
+		// evicted the commits in between.
+		for _, position := range q.request.Positions {
+			position.NextIndex = max(position.NextIndex, endIndexes[position.ShardId])
+		}
+	}
+}
+
+// readEvents advances each position toward the end of its window. Unless it adds an event or a redirect, or a scan
+// is unfinished, all positions reach that end.
+func (q *watchQuery) readEvents(ctx context.Context, windows []changelog.Window) (isScanning bool, err error) {
+	q.response.Positions = make([]*protocol.WatchPosition, 0, len(windows))
+	q.remainingBytes = maxWatchPageBytes
+	var scanPositions []*protocol.WatchPosition
+	// The first shard is random, so that one with a permanent backlog starves no other.
+	firstOffset := rand.IntN(len(windows))
+	for count := range windows {
+		offset := (firstOffset + count) % len(windows)
+		position := q.request.Positions[offset]
+		window := &windows[offset]
+		if !window.IsLeader {
+			q.response.Redirects = append(q.response.Redirects, q.server.newRedirect(position.ShardId))
+			continue
+		}
+		q.response.Positions = append(q.response.Positions, position)
+		err = q.waitForPosition(ctx, position, window)
+		if err != nil {
+			return false, err
+		}
+		beginScanIfNeeded(position, window)
+		if position.ScanEndIndex != 0 {
+			scanPositions = append(scanPositions, position)
+			continue
+		}
+		err = q.readWindow(position, window)
+		if err != nil {
+			return false, err
+		}
+	}
+	if len(scanPositions) == 0 {
+		return false, nil
+	}
+	// A finished scan counts too, because it may end below its window.
+	return true, q.scanShards(ctx, scanPositions)
+}
+
+// waitForPosition returns once the replica has applied every entry that position refers to. Another replica may have
+// been ahead of this one. If none was, the position is not from this log.
+func (q *watchQuery) waitForPosition(
+	ctx context.Context, position *protocol.WatchPosition, window *changelog.Window,
+) error {
+	requiredIndex := max(position.NextIndex, position.ScanEndIndex)
+	if requiredIndex <= window.EndIndex {
+		return nil
+	}
+	err := q.server.host.WaitForRead(ctx, position.ShardId)
+	if err != nil {
+		return err
+	}
+	endIndex, err := q.readEndIndex(q.server.shards[position.ShardId].beginRead())
+	if (err == nil) && (requiredIndex > endIndex) {
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"the cursor has index %d for shard %d, whose log ends at %d", requiredIndex, position.ShardId, endIndex)
+	}
+	return err
+}
+
+// readWindow adds the matching commits from position on, as far as they fit.
+func (q *watchQuery) readWindow(position *protocol.WatchPosition, window *changelog.Window) error {
+	if position.NextIndex >= window.EndIndex {
+		return nil
+	}
+	read := q.server.shards[position.ShardId].beginRead()
+	firstVersion, err := read.machine.GetFirstVersion(q.request.BucketId)
+	err = read.checkResult(err)
+	if err != nil {
+		return err
+	}
+	changes := window.ListChanges(max(position.NextIndex, firstVersion))
+	for index := range changes {
+		change := &changes[index]
+		if !q.filter.MatchesChange(change) {
+			continue
+		}
+		if q.remainingBytes <= 0 {
+			position.NextIndex = change.Version
+			return nil
+		}
+		q.addEvent(change.Key, change.EncodedObject)
+	}
+	position.NextIndex = window.EndIndex
+	return nil
+}
+
+func (q *watchQuery) addEvent(key string, encodedObject []byte) {
+	q.response.Events = append(q.response.Events, &protocol.WatchEvent{Key: key, Object: encodedObject})
+	q.remainingBytes -= len(key) + len(encodedObject)
+}

@@ -1,0 +1,62 @@
+package metadata
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/changelog"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// cacheBytesPerChangeLogByte sizes the change log from Options.CacheBytes.
+const cacheBytesPerChangeLogByte = 32
+
+// changeRecorder is a shard's state machine that also copies its commits to the server's change log.
+type changeRecorder struct {
+	*shard.Shard
+	state        *shardState
+	changeLog    *changelog.Log
+	appliedIndex uint64
+	// changes is empty outside Publish.
+	changes []changelog.Change
+}
+
+func (r *changeRecorder) Load(source pebble.Reader) (err error) {
+	r.appliedIndex, err = multiraft.ReadAppliedIndex(source, r.state.id)
+	if err != nil {
+		return err
+	}
+	r.changeLog.ResetReplica(r.state.id, r.appliedIndex)
+	return r.Shard.Load(source)
+}
+
+func (r *changeRecorder) Apply(batch *pebble.Batch, index uint64, data []byte) (any, error) {
+	r.appliedIndex = index
+	return r.Shard.Apply(batch, index, data)
+}
+
+func (r *changeRecorder) Publish() {
+	r.Shard.Publish()
+	r.changeLog.AppendChanges(r.state.id, r.changes, r.appliedIndex)
+	clear(r.changes)
+	r.changes = r.changes[:0]
+}
+
+// recordKeys is the shard's OnKeysChanged.
+func (r *changeRecorder) recordKeys(keys []shard.ChangedKey) {
+	r.state.waiters.wakeKeys(keys)
+	for _, key := range keys {
+		r.changes = append(r.changes, changelog.Change{
+			BucketID: key.BucketID, Key: key.Key, Version: key.Version, EncodedObject: encodeWatchedObject(key.Object),
+		})
+	}
+}
+
+// encodeWatchedObject returns the object field of a WatchEvent. It removes the attributes and tags of object.
+func encodeWatchedObject(object *protocol.Object) []byte {
+	object.Attributes = nil
+	object.Tags = nil
+	encoded, _ := object.MarshalVT() // The generated encoder of a message without nested ones cannot fail.
+	return encoded
+}

@@ -1,0 +1,93 @@
+package metadata
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/metadata/changelog"
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// maxWatchScanRows bounds the rows that one request reads, however few of them match.
+const maxWatchScanRows = 16 << 10
+
+// beginScanIfNeeded starts a scan for a position that the window does not cover. It does so for an initial position
+// too, whose watcher expects the current objects and not their history.
+func beginScanIfNeeded(position *protocol.WatchPosition, window *changelog.Window) {
+	isCovered := (position.NextIndex >= window.FirstIndex) && (position.NextIndex != protocol.FirstWatchIndex)
+	// A scan that has read no row yet takes the latest end, so that the window still covers that when it finishes.
+	if !isCovered && (position.ScanKey == "") && (position.NextIndex < window.EndIndex) {
+		position.ScanEndIndex = window.EndIndex
+	}
+}
+
+// watchScan reads one page of current objects for the positions of a watchQuery that have a scan in progress.
+type watchScan struct {
+	*watchQuery
+	slot     *admission.Slot
+	rowCount int
+}
+
+// scanShards continues the scans of positions, one shard after another. It shares the queue of listings.
+func (q *watchQuery) scanShards(ctx context.Context, positions []*protocol.WatchPosition) error {
+	// The scans that have begun come first.
+	slices.SortStableFunc(positions, func(a, b *protocol.WatchPosition) int {
+		return cmp.Compare(b.ScanKey, a.ScanKey)
+	})
+	q.remainingBytes = maxWatchPageBytes
+	return q.server.listings.RunRequest(ctx, q.call, func(slot *admission.Slot) error {
+		scan := &watchScan{watchQuery: q, slot: slot}
+		defer func() { q.server.metrics.watchScannedRows.Add(float64(scan.rowCount)) }()
+		for _, position := range positions {
+			read := q.server.shards[position.ShardId].beginRead()
+			err := read.checkResult(scan.scanShard(ctx, read.machine, position))
+			if (err != nil) || scan.isPageFull() {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s *watchScan) isPageFull() bool {
+	return (s.remainingBytes <= 0) || (s.rowCount >= maxWatchScanRows)
+}
+
+func (s *watchScan) scanShard(ctx context.Context, machine *shard.Shard, position *protocol.WatchPosition) (err error) {
+	firstVersion, err := machine.GetFirstVersion(s.filter.BucketID)
+	if err != nil {
+		return err
+	}
+	firstVersion = max(firstVersion, position.NextIndex)
+	iterator, err := machine.NewObjectIterator(s.server.host.DB(), s.filter.BucketID, s.filter.Prefix)
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, iterator.Close()) }()
+	suffix := []byte(s.filter.Suffix)
+	for hasKey := iterator.SeekGE([]byte(position.ScanKey)); hasKey; hasKey = iterator.Next() {
+		if s.isPageFull() {
+			position.ScanKey = string(iterator.Key())
+			return nil
+		}
+		s.rowCount++
+		if bytes.HasSuffix(iterator.Key(), suffix) {
+			object := iterator.Object()
+			if (object.Version >= firstVersion) && (object.Version < position.ScanEndIndex) {
+				s.addEvent(string(iterator.Key()), encodeWatchedObject(object))
+			}
+		}
+		err = s.slot.YieldIfDue(ctx)
+		if err != nil {
+			return err
+		}
+	}
+	position.NextIndex = position.ScanEndIndex
+	position.ScanEndIndex = 0
+	position.ScanKey = ""
+	return nil
+}
