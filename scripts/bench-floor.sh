@@ -18,10 +18,13 @@ for index in {0..10}; do
 	"$netfloor" serve --listen "${addresses[index]}" --peer "${addresses[(index + 1) % 3]}" &
 	pids+=($!)
 done
+for address in "${addresses[@]:0:11}"; do
+	timeout 10 bash -c "until : 2>/dev/null >/dev/tcp/${address/://}; do sleep 0.1; done"
+done
 
 IFS=,
 flags=(--metadata "${addresses[*]:0:3}" --storage "${addresses[*]:3:8}" --parity-fragments 2)
-flags+=(--generator-count "$process_count" --collector "${addresses[11]}" --start-unix-ms $(($(date +%s%3N) + 1000)))
+flags+=(--generator-count "$process_count" --collector "${addresses[11]}")
 for ((index = 1; index < process_count; index++)); do
 	"$netfloor" generate "${flags[@]}" --generator-index "$index" "$@" &
 	pids+=($!)

@@ -7,6 +7,8 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -21,6 +23,7 @@ const (
 	maxConnectionCount = 3
 	// reservedDescriptorCount covers the standard streams, the runtime and name resolution.
 	reservedDescriptorCount = 64
+	dialConcurrency         = 32
 )
 
 // generator is one process's part of a run.
@@ -30,10 +33,11 @@ type generator struct {
 	metadataAddresses, storageAddresses []string
 	dataCount, parityCount              int
 	confirmsReads                       bool
-	collectorAddress                    string
-	startUnixMs                         int64
+	group                               group
 
-	clients []clientPools
+	clients      []clientPools
+	firstErr     error
+	firstErrOnce sync.Once
 }
 
 // clientPools holds one client's connections, with one pool for each server.
@@ -41,6 +45,8 @@ type clientPools struct{ metadata, storage []*pool }
 
 // runLoad measures this generator's share. The first generator prints the merged result to output.
 func (g *generator) runLoad(ctx context.Context, output io.Writer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	g.options.Bucket = "unused" // Complete requires a name if there are several generators.
 	operations, err := g.selectOperations()
 	if err != nil {
@@ -51,30 +57,47 @@ func (g *generator) runLoad(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	err = g.createClients()
+	if err == nil {
+		err = g.connectClients(ctx)
+	}
+	g.group.index = g.options.GeneratorIndex
+	g.group.count = g.options.GeneratorCount
+	startTime, err := g.group.negotiateStartTime(ctx, err)
 	if err != nil {
+		return fmt.Errorf("before the load: %w", err)
+	}
+	report, err := bench.MeasureExternal(ctx, g.options, startTime, bench.ExternalOperations{
+		Put: g.recordFirstError(operations.Put), Get: g.recordFirstError(operations.Get),
+	})
+	if err != nil {
+		return errors.Join(g.firstErr, fmt.Errorf("the load was interrupted after %s of %s: %w",
+			time.Since(startTime).Round(time.Second), g.options.Warmup+g.options.Duration, context.Cause(ctx)))
+	}
+	results, err := g.group.collectResults(message{Report: report})
+	if results == nil {
 		return err
 	}
-	startTime := time.Now()
-	if g.startUnixMs != 0 {
-		startTime = time.UnixMilli(g.startUnixMs)
-	}
-	report, err := bench.MeasureExternal(ctx, g.options, startTime, operations)
-	if err != nil {
-		return err
-	}
-
-	ctx, cancel := context.WithTimeout(ctx, collectionTimeout)
-	defer cancel()
-	if g.options.GeneratorIndex > 0 {
-		return sendReport(ctx, g.collectorAddress, indexedReport{Index: g.options.GeneratorIndex, Report: report})
-	}
-	reports, err := collectReports(ctx, g.collectorAddress, g.options.GeneratorCount, report)
-	if err != nil {
-		return err
+	var reports []*bench.Report
+	for _, collected := range results {
+		reports = append(reports, collected.Report)
 	}
 	result := bench.Summarize(g.options, reports)
 	result.Workload = "netfloor"
 	return bench.WriteResult(output, *result, g.output)
+}
+
+// recordFirstError wraps operation. It logs the load's first error at once, and keeps it for an interrupted run.
+func (g *generator) recordFirstError(operation func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		err := operation(ctx)
+		if (err != nil) && (ctx.Err() == nil) {
+			g.firstErrOnce.Do(func() {
+				g.firstErr = err
+				slog.Error("the first operation failed", "error", err)
+			})
+		}
+		return err
+	}
 }
 
 func (g *generator) selectOperations() (bench.ExternalOperations, error) {
@@ -129,7 +152,26 @@ func (g *generator) createClients() error {
 	return nil
 }
 
-// computeConnectionLimit returns the size of each pool, such that full pools stay within descriptorLimit.
+// connectClients opens one connection from each client to each server, and returns the first error.
+// Under load, slow handshakes would make every pool dial up to its limit, and a dead link would only cause timeouts.
+func (g *generator) connectClients(ctx context.Context) error {
+	dials, ctx := errgroup.WithContext(ctx)
+	dials.SetLimit(dialConcurrency)
+	for _, client := range g.clients {
+		pools := slices.Concat(client.metadata, client.storage)
+		for _, index := range rand.Perm(len(pools)) {
+			dials.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, callTimeout)
+				defer cancel()
+				return pools[index].sendRequest(ctx, newMetadataRequest(index < len(client.metadata)))
+			})
+		}
+	}
+	return dials.Wait()
+}
+
+// computeConnectionLimit returns the size of each pool, such that full pools stay within descriptorLimit,
+// both here and on a server with the same limit.
 func (g *generator) computeConnectionLimit(descriptorLimit int) (int, error) {
 	poolCount := g.options.CountOwnClients() * (len(g.metadataAddresses) + len(g.storageAddresses))
 	availableCount := descriptorLimit - reservedDescriptorCount - g.options.GeneratorCount
@@ -137,7 +179,11 @@ func (g *generator) computeConnectionLimit(descriptorLimit int) (int, error) {
 		return 0, fmt.Errorf("%d clients need %d connections, but the file descriptor limit is %d: add generators",
 			g.options.CountOwnClients(), poolCount, descriptorLimit)
 	}
-	return min(availableCount/poolCount, maxConnectionCount), nil
+	if availableCount < g.options.ClientCount {
+		return 0, fmt.Errorf("a server needs %d connections, but the file descriptor limit is %d: use fewer clients",
+			g.options.ClientCount, descriptorLimit)
+	}
+	return min(availableCount/max(poolCount, g.options.ClientCount), maxConnectionCount), nil
 }
 
 // sendPut stages k+m fragments and then commits.

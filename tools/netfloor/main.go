@@ -4,13 +4,13 @@ package main
 
 import (
 	"context"
-	"net"
 	"os"
 	"os/signal"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/curlew-genomics/cpstore/internal/bench"
 )
@@ -18,7 +18,7 @@ import (
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	root := &cobra.Command{Use: "netfloor", Short: "Measure a network with a workload's messages", SilenceUsage: true}
-	root.AddCommand(newServeCommand(), newGenerateCommand())
+	root.AddCommand(newServeCommand(), newGenerateCommand(), newProbeCommand(), newBarrierCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {
@@ -33,7 +33,7 @@ func newServeCommand() *cobra.Command {
 		Short: "Answer requests on a metadata or storage machine",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			listener, err := net.Listen("tcp", listenAddress)
+			listener, err := listenConfig.Listen(command.Context(), "tcp", listenAddress)
 			if err != nil {
 				return err
 			}
@@ -74,12 +74,50 @@ func newGenerateCommand() *cobra.Command {
 	flags.IntVar(&g.options.Concurrency, "concurrency", 0, "operations in flight (default: as in cpstore bench)")
 	flags.IntVar(&g.options.GeneratorCount, "generator-count", 1, "number of generators, each with the same flags")
 	flags.IntVar(&g.options.GeneratorIndex, "generator-index", 0, "this generator's index; 0 prints the result")
-	flags.StringVar(&g.collectorAddress, "collector", "", "address at which generator 0 receives the others' reports")
-	flags.Int64Var(&g.startUnixMs, "start-unix-ms", 0, "common start time of the generators (default: now)")
+	addGroupFlags(flags, &g.group)
 	flags.BoolVar(&g.output.IsJSON, "json", false, "print one JSON object per line")
 	flags.BoolVar(&g.output.HasTimeline, "timeline", false, "also print a line for each second")
-	command.MarkFlagsRequiredTogether("generator-count", "collector", "start-unix-ms")
+	command.MarkFlagsRequiredTogether("generator-count", "collector")
 	command.MarkFlagsMutuallyExclusive("schedule", "rate")
 	command.MarkFlagsMutuallyExclusive("schedule", "duration")
 	return command
+}
+
+func newProbeCommand() *cobra.Command {
+	var machines group
+	var addresses []string
+	command := &cobra.Command{
+		Use:   "probe --addresses LIST --index I --collector ADDRESS",
+		Short: "Check the link between every two machines. Run it on all of them at once",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return probeLinks(command.Context(), &machines, addresses, command.OutOrStdout())
+		},
+	}
+	command.Flags().StringSliceVar(&addresses, "addresses", nil, "HOST:PORT of every machine")
+	command.Flags().IntVar(&machines.index, "index", 0, "this machine's index in --addresses; 0 prints the result")
+	addGroupFlags(command.Flags(), &machines)
+	return command
+}
+
+func newBarrierCommand() *cobra.Command {
+	var processes group
+	command := &cobra.Command{
+		Use:   "barrier --count N --index I --collector ADDRESS",
+		Short: "Wait until N processes have run this command",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			_, err := processes.negotiateStartTime(command.Context(), nil)
+			return err
+		},
+	}
+	command.Flags().IntVar(&processes.count, "count", 1, "number of processes")
+	command.Flags().IntVar(&processes.index, "index", 0, "this process's index")
+	addGroupFlags(command.Flags(), &processes)
+	return command
+}
+
+func addGroupFlags(flags *pflag.FlagSet, processes *group) {
+	flags.StringVar(&processes.collectorAddress, "collector", "", "HOST:PORT at which the process of index 0 listens")
+	flags.DurationVar(&processes.timeout, "timeout", 10*time.Minute, "how long to wait for the other processes")
 }

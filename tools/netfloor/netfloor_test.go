@@ -2,13 +2,16 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
+	"io"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/bench"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -30,6 +33,7 @@ func newTestGenerator(addresses []string) *generator {
 		options:           bench.Options{Workload: "peak", Duration: time.Second, ClientCount: 2},
 		output:            bench.OutputOptions{IsJSON: true},
 		metadataAddresses: addresses[:1], storageAddresses: addresses[1:],
+		group:     group{timeout: time.Minute},
 		dataCount: 2, parityCount: 3, confirmsReads: true,
 	}
 }
@@ -95,24 +99,77 @@ func TestOperationsSendTheMessagesOfPeak(t *testing.T) {
 	require.Equal(t, []byte{0, 0, 0, 200, 0, 0, 0, 200, 1}, quorum.encodeHeader())
 }
 
-func TestFirstGeneratorPrintsTheMergedResult(t *testing.T) {
+// runTwoGenerators returns the error of each. configureSecond may change the second one.
+func runTwoGenerators(t *testing.T, output io.Writer, configureSecond func(*generator)) []error {
 	addresses := startServers(t, 6, func(listener net.Listener) {
 		serveRequests(t.Context(), listener, listener.Addr().String())
 	})
-	// A port that is bound on 127.0.0.1 is free on 127.0.0.2.
-	_, port, err := net.SplitHostPort(addresses[0])
-	require.NoError(t, err)
-	var output bytes.Buffer
-	var group errgroup.Group
-	for index := range 2 {
+	errs := make([]error, 2)
+	var generators sync.WaitGroup
+	for index := range errs {
 		g := newTestGenerator(addresses)
 		g.options.Rate = 500
 		g.options.GeneratorCount = 2
 		g.options.GeneratorIndex = index
-		g.collectorAddress = net.JoinHostPort("127.0.0.2", port)
-		group.Go(func() error { return g.runLoad(t.Context(), &output) })
+		g.group.collectorAddress = replaceHost(t, addresses[0], "127.0.0.2")
+		if index == 1 {
+			configureSecond(g)
+		}
+		generators.Go(func() { errs[index] = g.runLoad(t.Context(), output) })
 	}
-	require.NoError(t, group.Wait())
+	generators.Wait()
+	return errs
+}
+
+// replaceHost returns a free address: a port that is bound on 127.0.0.1 is free on other loopback hosts.
+func replaceHost(t *testing.T, address, host string) string {
+	_, port, err := net.SplitHostPort(address)
+	require.NoError(t, err)
+	return net.JoinHostPort(host, port)
+}
+
+func TestEveryGeneratorReportsTheDeadLinkOfOne(t *testing.T) {
+	errs := runTwoGenerators(t, io.Discard, func(g *generator) {
+		g.metadataAddresses = []string{replaceHost(t, g.metadataAddresses[0], "127.0.0.3")}
+	})
+	for _, err := range errs {
+		require.ErrorContains(t, err, "process 1: dial tcp 127.0.0.3")
+	}
+}
+
+func TestInterruptedLoadReportsItsFirstError(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	stagedFragments := make(chan struct{}, 5)
+	g := newTestGenerator(startServers(t, 6, func(listener net.Listener) {
+		// The servers drop the connections of the first put, and interrupt the run during the second.
+		acceptConnections(t.Context(), listener, func(connection net.Conn) error {
+			received, err := readRequest(connection)
+			for ; (err == nil) && (received.bodyBytes == messageBytes); received, err = readRequest(connection) {
+				_, _ = connection.Write(zeros[:received.replyBytes]) // The caller detects a failure.
+			}
+			select {
+			case stagedFragments <- struct{}{}:
+			default:
+				cancel()
+			}
+			return err
+		})
+	}))
+	g.options = bench.Options{Workload: "peak", Duration: time.Minute, Concurrency: 1, Mix: map[string]int{"put": 1}}
+	err := g.runLoad(ctx, io.Discard)
+	require.ErrorIs(t, err, io.EOF)
+	require.ErrorContains(t, err, "interrupted")
+}
+
+func TestProbeExcludesTheMachinesThatCoverTheFailedLinks(t *testing.T) {
+	failedLinks := [][2]int{{0, 2}, {2, 1}, {3, 2}, {3, 4}}
+	require.Equal(t, []string{"c", "d"}, selectExclusions([]string{"a", "b", "c", "d", "e"}, failedLinks))
+}
+
+func TestFirstGeneratorPrintsTheMergedResult(t *testing.T) {
+	var output bytes.Buffer
+	require.NoError(t, errors.Join(runTwoGenerators(t, &output, func(*generator) {})...))
 	var result bench.Result
 	require.NoError(t, json.Unmarshal(output.Bytes(), &result))
 	require.Empty(t, result.Errors)
@@ -131,6 +188,13 @@ func TestConnectionsStayWithinTheDescriptorLimit(t *testing.T) {
 	}
 	_, err := g.computeConnectionLimit(4096)
 	require.ErrorContains(t, err, "file descriptor limit is 4096")
+
+	// Each server has a pool of every client of every generator.
+	g.options.ClientCount = 9000
+	g.options.GeneratorCount = 500
+	connectionLimit, err := g.computeConnectionLimit(20_000)
+	require.NoError(t, err)
+	require.Equal(t, 2, connectionLimit)
 }
 
 func TestOversizedRequestIsRejected(t *testing.T) {

@@ -21,6 +21,8 @@ const (
 	headerBytes = 9
 	// callTimeout equals the default timeout of cpstore's client.
 	callTimeout = 30 * time.Second
+	// noKeepAlive turns off the probes of idle connections, of which a large run has a million.
+	noKeepAlive = -1
 )
 
 var (
@@ -124,6 +126,6 @@ func (p *pool) takeConnection(ctx context.Context) (net.Conn, error) {
 	case connection := <-p.idle:
 		return connection, nil
 	default:
-		return new(net.Dialer).DialContext(ctx, "tcp", p.address)
+		return (&net.Dialer{KeepAlive: noKeepAlive}).DialContext(ctx, "tcp", p.address)
 	}
 }
