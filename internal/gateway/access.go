@@ -2,18 +2,14 @@ package gateway
 
 import (
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+	"github.com/curlew-genomics/cpstore/internal/gateway/digest"
 	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
-
-// presignedParameters authenticate a presigned URL.
-var presignedParameters = newSet("X-Amz-Algorithm", "X-Amz-Credential", "X-Amz-Date", "X-Amz-Expires",
-	"X-Amz-SignedHeaders", "X-Amz-Signature", "X-Amz-Content-Sha256")
 
 // authenticate verifies the request's signature, and sets authorization and chunkSigner.
 func (c *call) authenticate() error {
@@ -21,6 +17,7 @@ func (c *call) authenticate() error {
 	if c.authorization, err = sigv4.Parse(c.request, c.query); err != nil {
 		return err
 	}
+	c.authorization.HostBucket = c.getHostBucket()
 	key, err := c.findAccessKey()
 	if err != nil {
 		return err
@@ -31,19 +28,30 @@ func (c *call) authenticate() error {
 	if c.chunkSigner, err = c.verifier.Verify(c.request, c.query, c.authorization, key.Secret, c.WallClock()); err != nil {
 		return err
 	}
-	if !c.authorization.IsPresigned {
-		return nil
-	}
-	// Presigners move x-amz-* headers into the query. Move them back, so that they are obeyed or refused.
-	for name, values := range c.query {
-		if headerName := http.CanonicalHeaderKey(name); presignedParameters[name] {
-			delete(c.query, name)
-		} else if strings.HasPrefix(headerName, "X-Amz-") {
-			c.request.Header[headerName] = values
-			delete(c.query, name)
+	return c.restoreHeaders()
+}
+
+// restoreHeaders moves back the headers that a presigner has put into the query, so that they are obeyed or refused.
+func (c *call) restoreHeaders() error {
+	header := c.authorization.ExtractHeaders(c.query)
+	removePlaceholderChecksum(header)
+	for name, values := range header {
+		if !isToken(name) {
+			return apierror.InvalidArgument.Errorf("the query parameter %.64q is not a valid header name", name)
 		}
+		c.request.Header[name] = values
 	}
 	return nil
+}
+
+// removePlaceholderChecksum drops the checksum of an empty body that the JavaScript SDK computes when it
+// presigns an upload, whose body it does not know. A checksum from the caller has no x-amz-sdk-checksum-algorithm.
+func removePlaceholderChecksum(header http.Header) {
+	algorithm := digest.FindAlgorithm(header.Get("X-Amz-Sdk-Checksum-Algorithm"))
+	if (algorithm != nil) && (header.Get(algorithm.Header) == digest.Encode(algorithm.New().Sum(nil))) {
+		header.Del(algorithm.Header)
+		header.Del("X-Amz-Sdk-Checksum-Algorithm")
+	}
 }
 
 func (c *call) isClockUnconfirmed() bool { return (c.HasClusterTime != nil) && !c.HasClusterTime() }

@@ -37,6 +37,7 @@ func (c *call) parseAttributes() (client.UploadOptions, error) {
 			if attributes.UserMetadata == nil {
 				attributes.UserMetadata = map[string]string{}
 			}
+			value = decodeMetadataValue(value)
 			attributes.UserMetadata[strings.ToLower(userName)] = value
 			userMetadataBytes += len(userName) + len(value)
 		} else if value != "" {
@@ -87,7 +88,7 @@ func (c *call) setAttributeHeaders(info *client.ObjectInfo) {
 			continue
 		}
 		headerName := strings.ToLower(userMetadataPrefix + name)
-		header[headerName] = append(header[headerName], encodeHeaderValue(info.UserMetadata[name]))
+		header[headerName] = append(header[headerName], encodeMetadataValue(info.UserMetadata[name]))
 	}
 	if missingCount > 0 {
 		c.setHeader("X-Amz-Missing-Meta", strconv.Itoa(missingCount))
@@ -97,7 +98,23 @@ func (c *call) setAttributeHeaders(info *client.ObjectInfo) {
 // encodeHeaderValue applies RFC 2047 to a value with control characters, which a header cannot carry.
 func encodeHeaderValue(value string) string {
 	if strings.ContainsFunc(value, func(character rune) bool { return character < ' ' && character != '\t' || character == 0x7f }) {
-		return mime.BEncoding.Encode("UTF-8", value)
+		return encodeMetadataValue(value)
+	}
+	return value
+}
+
+// encodeMetadataValue applies RFC 2047 unless value is printable ASCII, as Amazon S3 does.
+// The SDKs refuse to send other text, so they could not copy the object.
+func encodeMetadataValue(value string) string { return mime.BEncoding.Encode("UTF-8", value) }
+
+// decodeMetadataValue inverts encodeMetadataValue. It keeps any other text, so a client reads what it has sent.
+func decodeMetadataValue(text string) string {
+	if !strings.HasPrefix(text, "=?") {
+		return text
+	}
+	value, err := new(mime.WordDecoder).DecodeHeader(text)
+	if (err != nil) || !utf8.ValidString(value) || (encodeMetadataValue(value) != text) {
+		return text
 	}
 	return value
 }

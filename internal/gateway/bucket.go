@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"encoding/xml"
 	"errors"
 	"net/http"
@@ -95,7 +94,8 @@ func (c *call) checkBucketConfiguration() error {
 		return nil
 	}
 	var configuration struct {
-		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
+		XMLName xml.Name `xml:"CreateBucketConfiguration"`
+		// Every region names this cluster.
 		LocationConstraint string
 		Unsupported        []anyElement `xml:",any"`
 	}
@@ -104,9 +104,6 @@ func (c *call) checkBucketConfiguration() error {
 	}
 	if len(configuration.Unsupported) > 0 {
 		return apierror.NotImplemented.Errorf("the element %.64q is not supported", configuration.Unsupported[0].XMLName.Local)
-	}
-	if region := cmp.Or(configuration.LocationConstraint, c.Region); region != c.Region {
-		return apierror.InvalidLocationConstraint.Errorf("LocationConstraint is %.64q, expected %q", region, c.Region)
 	}
 	return nil
 }
@@ -135,7 +132,7 @@ func (c *call) headBucket() error {
 	if err := c.requireBucket(); err != nil {
 		return err
 	}
-	c.setHeader(regionHeader, c.Region)
+	c.setHeader(regionHeader, DefaultRegion)
 	c.writeHeader(http.StatusOK)
 	return nil
 }

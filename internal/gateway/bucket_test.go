@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bytes"
 	"net/http"
 	"testing"
 
@@ -12,11 +13,10 @@ func TestBucketLifecycle(t *testing.T) {
 		formatConfiguration := func(elements string) []byte {
 			return []byte("<CreateBucketConfiguration>" + elements + "</CreateBucketConfiguration>")
 		}
-		f.send("PUT /new", formatConfiguration("<LocationConstraint>eu-west-1</LocationConstraint>")).requireError(http.StatusBadRequest, "InvalidLocationConstraint")
 		f.send("PUT /new", formatConfiguration("<Tags/>")).requireError(http.StatusNotImplemented, "NotImplemented")
 		f.send("HEAD /new", nil).requireStatus(http.StatusNotFound)
 
-		f.put("/new", formatConfiguration("<LocationConstraint>us-east-1</LocationConstraint>"))
+		f.put("/new", formatConfiguration("<LocationConstraint>eu-west-1</LocationConstraint>"))
 		second := f.viaGateway(1)
 		second.send("HEAD /new", nil).requireOK()
 		second.put("/new/key", nil)
@@ -39,11 +39,18 @@ func TestFixedAnswers(t *testing.T) {
 		require.Equal(f, []string{""}, f.send("GET /runs?versioning", nil).requireOK().findElements("VersioningConfiguration"))
 		f.send("GET /runs?object-lock", nil).requireError(http.StatusNotFound, "ObjectLockConfigurationNotFoundError")
 		f.send("GET /runs?tagging", nil).requireError(http.StatusNotFound, "NoSuchTagSet")
+		f.send("GET /runs?policy", nil).requireError(http.StatusNotFound, "NoSuchBucketPolicy")
+		f.send("DELETE /runs?lifecycle", nil).requireStatus(http.StatusNoContent)
+		require.Equal(f, []string{"BucketOwner"}, f.send("GET /runs?requestPayment", nil).findElements("Payer"))
 		f.send("GET /runs/key?acl", nil).requireError(http.StatusNotFound, "NoSuchKey")
 
 		f.put("/runs/key", []byte("content"))
 		f.put("/runs/key?acl", nil, "X-Amz-Acl: private")
 		require.Equal(f, []string{"FULL_CONTROL"}, f.send("GET /runs/key?acl", nil).findElements("Permission"))
+		policy := f.send("GET /runs/key?acl", nil).body
+		f.put("/runs/key?acl", policy)
+		foreignPolicy := bytes.ReplaceAll(policy, []byte("cpstore"), []byte("other"))
+		f.send("PUT /runs/key?acl", foreignPolicy).requireError(http.StatusNotImplemented, "NotImplemented")
 		f.requireContent("/runs/key", []byte("content"))
 	})
 }

@@ -35,7 +35,9 @@ func (c *call) parseChecksum() (checksum, error) {
 		switch {
 		case name == "X-Amz-Trailer", name == "X-Amz-Sdk-Checksum-Algorithm", name == "X-Amz-Checksum-Algorithm":
 			algorithmName = values[0]
-		case strings.HasPrefix(name, "X-Amz-Checksum-") && name != "X-Amz-Checksum-Type":
+		case name == "X-Amz-Checksum-Type", name == "X-Amz-Checksum-Mode":
+			continue
+		case strings.HasPrefix(name, "X-Amz-Checksum-"):
 			if algorithmName, declared.value = name, values[0]; declared.value == "" {
 				return checksum{}, apierror.InvalidRequest.Errorf("the header %s is empty", strings.ToLower(name))
 			}

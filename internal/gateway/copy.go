@@ -134,6 +134,8 @@ func (c *call) storeCopy(options client.PutOptions, requestDigest string) (clien
 		return client.ObjectInfo{}, err
 	}
 	defer body.close()
+	stopKeepAlive := c.startKeepAlive(source.Size)
+	defer stopKeepAlive()
 	return c.storeObject(body, options, requestDigest)
 }
 
@@ -171,10 +173,16 @@ func (c *call) copyPart() error {
 	}
 	defer body.close()
 	source := encodePartSource(reader.Info(), requested != nil)
-	part, err := c.storePart(partNumber, body, map[string]string{partSourceKey: source})
+	part, err := c.storeCopiedPart(partNumber, body, source)
 	if err != nil {
 		return err
 	}
 	return c.writeXML(copyResult{XMLName: xml.Name{Local: "CopyPartResult"}, ETag: quoteETag(part.ETag), LastModified: formatModifiedTime(part.ModifiedAt),
 		checksumElements: checksumElements{Checksum: findChecksum(part.SystemMetadata).toElement()}})
+}
+
+func (c *call) storeCopiedPart(partNumber int, body *content, source string) (client.PartInfo, error) {
+	stopKeepAlive := c.startKeepAlive(body.size)
+	defer stopKeepAlive()
+	return c.storePart(partNumber, body, map[string]string{partSourceKey: source})
 }

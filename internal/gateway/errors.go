@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"strings"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
@@ -54,18 +55,20 @@ func convertError(err error) *apierror.Error {
 }
 
 type errorResponse struct {
-	XMLName   xml.Name `xml:"Error"`
-	Code      string
-	Message   string
-	Region    string `xml:",omitempty"`
-	RequestID string `xml:"RequestId"`
+	XMLName xml.Name `xml:"Error"`
+	Code    string
+	Message string
+	// The AWS CRT recognizes an empty object by these two elements of an InvalidRange error.
+	RangeRequested   string `xml:",omitempty"`
+	ActualObjectSize string `xml:",omitempty"`
+	RequestID        string `xml:"RequestId"`
 }
 
 // reportError logs err and, unless the response has begun, sends it.
 func (c *call) reportError(err error) {
 	apiError := convertError(err)
 	c.logError(err, apiError)
-	if c.status != 0 {
+	if (c.status != 0) && !c.isDocumentPending {
 		return
 	}
 	header := c.response.Header()
@@ -79,10 +82,9 @@ func (c *call) reportError(err error) {
 		c.setHeader(writeIDHeader, writeID.String())
 	}
 	response := errorResponse{Code: apiError.Code.Name, Message: apiError.Message, RequestID: c.id}
-	if apiError.Code == apierror.AuthorizationHeaderMalformed {
-		// SDKs that signed for another region repeat the request for this one.
-		response.Region = c.Region
-		c.setHeader(regionHeader, c.Region)
+	if size, hasSize := strings.CutPrefix(header.Get("Content-Range"), "bytes */"); hasSize {
+		response.RangeRequested = c.request.Header.Get("Range")
+		response.ActualObjectSize = size
 	}
 	_ = c.writeXMLStatus(apiError.Code.Status, response) // A failure means that the client has disconnected.
 }

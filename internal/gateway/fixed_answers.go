@@ -1,44 +1,93 @@
 package gateway
 
 import (
-	"cmp"
 	"encoding/xml"
 	"net/http"
+	"slices"
 
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
 
 // This file answers the questions that clients ask about features that are always off.
 
-// writeBucketSetting sends a document with one element, if the bucket exists.
-func (c *call) writeBucketSetting(name, value string) error {
+// fixedSetting is a subresource that is the same for every bucket.
+type fixedSetting struct {
+	// name follows "Get" or "Delete" in the name of an operation.
+	name, subresource string
+	// absenceCode is the code of the 404 for a setting that does not exist. Otherwise the answer is an XML document.
+	absenceCode           string
+	rootElement, innerXML string
+}
+
+var fixedSettings = []fixedSetting{
+	// S3 reports DefaultRegion as no constraint.
+	{name: "BucketLocation", subresource: "location", rootElement: "LocationConstraint"},
+	{name: "BucketVersioning", subresource: "versioning", rootElement: "VersioningConfiguration"},
+	{name: "BucketLogging", subresource: "logging", rootElement: "BucketLoggingStatus"},
+	{name: "BucketNotificationConfiguration", subresource: "notification", rootElement: "NotificationConfiguration"},
+	{name: "BucketAccelerateConfiguration", subresource: "accelerate", rootElement: "AccelerateConfiguration"},
+	{name: "BucketRequestPayment", subresource: "requestPayment", rootElement: "RequestPaymentConfiguration",
+		innerXML: "<Payer>BucketOwner</Payer>"},
+	{name: "BucketPolicyStatus", subresource: "policyStatus", rootElement: "PolicyStatus",
+		innerXML: "<IsPublic>false</IsPublic>"},
+	{name: "BucketOwnershipControls", subresource: "ownershipControls", rootElement: "OwnershipControls",
+		innerXML: "<Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule>"},
+	{name: "ObjectLockConfiguration", subresource: "object-lock", absenceCode: "ObjectLockConfigurationNotFoundError"},
+	{name: "BucketTagging", subresource: "tagging", absenceCode: "NoSuchTagSet"},
+	{name: "BucketPolicy", subresource: "policy", absenceCode: "NoSuchBucketPolicy"},
+	{name: "BucketLifecycle", subresource: "lifecycle", absenceCode: "NoSuchLifecycleConfiguration"},
+	{name: "BucketWebsite", subresource: "website", absenceCode: "NoSuchWebsiteConfiguration"},
+	{name: "BucketReplication", subresource: "replication", absenceCode: "ReplicationConfigurationNotFoundError"},
+	{name: "PublicAccessBlock", subresource: "publicAccessBlock", absenceCode: "NoSuchPublicAccessBlockConfiguration"},
+	{name: "BucketEncryption", subresource: "encryption",
+		absenceCode: "ServerSideEncryptionConfigurationNotFoundError"},
+}
+
+// listFixedOperations returns a GET of each fixed setting, and a DELETE of each absent one.
+func listFixedOperations() []operation {
+	var fixed []operation
+	for _, setting := range fixedSettings {
+		fixed = append(fixed, operation{name: "Get" + setting.name, method: http.MethodGet,
+			resource: bucketResource, subresource: setting.subresource, handle: setting.writeAnswer})
+		if setting.absenceCode != "" {
+			fixed = append(fixed, operation{name: "Delete" + setting.name, method: http.MethodDelete,
+				resource: bucketResource, subresource: setting.subresource, permission: clustermap.Write,
+				handle: (*call).deleteAbsentSetting})
+		}
+	}
+	return fixed
+}
+
+func (s fixedSetting) writeAnswer(c *call) error {
 	if err := c.requireBucket(); err != nil {
 		return err
+	}
+	if s.absenceCode != "" {
+		code := apierror.Code{Name: s.absenceCode, Status: http.StatusNotFound}
+		return code.Errorf("the bucket has no %s configuration", s.subresource)
 	}
 	return c.writeXML(struct {
 		XMLName xml.Name
 		namespace
-		Value string `xml:",chardata"`
-	}{XMLName: xml.Name{Local: name}, Value: value})
+		InnerXML string `xml:",innerxml"`
+	}{XMLName: xml.Name{Local: s.rootElement}, InnerXML: s.innerXML})
 }
 
-func (c *call) getBucketLocation() error {
-	if c.Region == DefaultRegion {
-		return c.writeBucketSetting("LocationConstraint", "") // S3 reports this region as no constraint.
+func (c *call) deleteAbsentSetting() error {
+	if err := c.requireBucket(); err != nil {
+		return err
 	}
-	return c.writeBucketSetting("LocationConstraint", c.Region)
+	c.writeHeader(http.StatusNoContent)
+	return nil
 }
 
-func (c *call) getBucketVersioning() error {
-	return c.writeBucketSetting("VersioningConfiguration", "")
-}
-
-func (c *call) getObjectLockConfiguration() error {
-	return cmp.Or[error](c.requireBucket(), apierror.ObjectLockConfigurationNotFound.Errorf("object lock is not enabled"))
-}
-
-func (c *call) getBucketTagging() error {
-	return cmp.Or[error](c.requireBucket(), apierror.NoSuchTagSet.Errorf("the bucket has no tags"))
+// getObjectLock uses the message of Amazon S3, which clients match.
+func (c *call) getObjectLock() error {
+	if err := c.requireResource(); err != nil {
+		return err
+	}
+	return apierror.InvalidRequest.Errorf("Bucket is missing Object Lock Configuration")
 }
 
 // requireResource checks that the request's object, or else its bucket, exists.
@@ -72,10 +121,35 @@ func (c *call) getACL() error {
 		Grantee: grantee{"http://www.w3.org/2001/XMLSchema-instance", "CanonicalUser", *clusterOwner}})
 }
 
-// putACL accepts only x-amz-acl: private, which changes nothing.
+// checkPrivateACL accepts the ACL that getACL reports. satisfiedValues restricts x-amz-acl.
+func (c *call) checkPrivateACL() error {
+	refusal := apierror.NotImplemented.Errorf("the only supported ACL is private")
+	if c.request.ContentLength == 0 {
+		if c.request.Header.Get("X-Amz-Acl") == "" {
+			return refusal
+		}
+		return nil
+	}
+	type grant struct {
+		GranteeID  string `xml:"Grantee>ID"`
+		Permission string
+	}
+	var policy struct {
+		Grants []grant `xml:"AccessControlList>Grant"`
+	}
+	if err := c.readXML(&policy, maxSmallXMLBytes); err != nil {
+		return err
+	}
+	if !slices.Equal(policy.Grants, []grant{{clusterOwner.ID, "FULL_CONTROL"}}) {
+		return refusal
+	}
+	return nil
+}
+
+// putACL changes nothing.
 func (c *call) putACL() error {
-	if c.request.ContentLength != 0 || c.request.Header.Get("X-Amz-Acl") == "" {
-		return apierror.NotImplemented.Errorf("the only supported ACL is x-amz-acl: private")
+	if err := c.checkPrivateACL(); err != nil {
+		return err
 	}
 	if err := c.requireResource(); err != nil {
 		return err

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/url"
 	"runtime/debug"
@@ -27,7 +26,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
 )
 
-// DefaultRegion is the region that requests must be signed for when Options.Region is empty.
+// DefaultRegion is the region that the gateway reports. Requests may be signed for any region.
 const DefaultRegion = "us-east-1"
 
 // statusClientClosed keeps the requests that their clients gave up out of the count of server errors.
@@ -39,7 +38,6 @@ type Options struct {
 	Client *client.Client
 	// Router supplies the access keys and their grants.
 	Router *routing.Router
-	Region string
 	// Domain enables virtual-host addressing: the host BUCKET.Domain selects BUCKET.
 	Domain    string
 	WallClock func() time.Time
@@ -65,7 +63,6 @@ type gateway struct {
 // NewHandler returns the S3 API, to be served by NewServer. It must not be mounted
 // on an http.ServeMux, which would rewrite keys that contain "//" or "..".
 func NewHandler(options Options) http.Handler {
-	options.Region = cmp.Or(options.Region, DefaultRegion)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.WallClock == nil {
 		options.WallClock = time.Now
@@ -73,7 +70,7 @@ func NewHandler(options Options) http.Handler {
 	metrics := promauto.With(options.Registerer)
 	return &gateway{
 		Options:        options,
-		verifier:       sigv4.NewVerifier(options.Region),
+		verifier:       sigv4.NewVerifier(),
 		scheduler:      scheduler.New[flow](scheduler.WaitForNetworkPoll),
 		requestBudget:  newBudget(maxActiveRequests, "requests in progress"),
 		transferBudget: newBudget(maxLargeTransfers, "large transfers"),
@@ -111,6 +108,8 @@ type call struct {
 	hasBodyTimedOut bool
 	// status is 0 until the response header is written.
 	status int
+	// isDocumentPending is true from the first blank of a keep-alive until the XML document follows.
+	isDocumentPending bool
 }
 
 func (g *gateway) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -127,7 +126,7 @@ func (g *gateway) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		c.reportError(errBodyTimeout)
 	} else if err != nil {
 		// After an error in mid-body the response is short, so the server closes the connection.
-		isInterrupted := c.status != 0
+		isInterrupted := (c.status != 0) && !c.isDocumentPending
 		c.reportError(err)
 		if !isInterrupted && c.ctx.Err() != nil {
 			c.status = statusClientClosed
@@ -219,17 +218,24 @@ func (c *call) runOperation() error {
 // parseResource sets bucket and key. The key is opaque: its path is never cleaned.
 func (c *call) parseResource() {
 	path := strings.TrimPrefix(c.request.URL.Path, "/")
-	if c.Domain != "" {
-		host := c.request.Host
-		if name, _, err := net.SplitHostPort(host); err == nil {
-			host = name
-		}
-		if bucket, isVirtualHost := strings.CutSuffix(strings.ToLower(host), "."+strings.ToLower(c.Domain)); isVirtualHost {
-			c.bucket, c.key = bucket, path
-			return
-		}
+	c.bucket = c.getHostBucket()
+	c.key = path
+	if c.bucket == "" {
+		c.bucket, c.key, _ = strings.Cut(path, "/")
 	}
-	c.bucket, c.key, _ = strings.Cut(path, "/")
+}
+
+// getHostBucket returns the bucket of a virtual-host request, and otherwise "".
+func (c *call) getHostBucket() string {
+	if c.Domain == "" {
+		return ""
+	}
+	host := strings.ToLower(removePort(c.request.Host))
+	bucket, isVirtualHost := strings.CutSuffix(host, "."+strings.ToLower(c.Domain))
+	if !isVirtualHost {
+		return ""
+	}
+	return bucket
 }
 
 // setHeader keeps the spelling of name: htslib needs "ETag", and boto3 keeps the case of metadata names.

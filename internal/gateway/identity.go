@@ -10,6 +10,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
 
+// invocationIDHeader is sent by the AWS SDKs.
+const invocationIDHeader = "Amz-Sdk-Invocation-Id"
+
 // Extension headers.
 const (
 	writeIDHeader = "X-Cpstore-Write-Id"
@@ -19,14 +22,16 @@ const (
 // parseIdentity returns what makes every retry of this call the same write, on any
 // gateway. It is zero if the request carries no such value. The store scopes it by bucket and key.
 func (c *call) parseIdentity() (client.Identity, error) {
-	if values, isSet := c.request.Header[writeIDHeader]; isSet {
+	// Only responses carry versionHeader. A client that repeats their headers, as s3cmd does, names no write of its own.
+	repeatsResponse := c.request.Header[versionHeader] != nil
+	if values, isSet := c.request.Header[writeIDHeader]; isSet && !repeatsResponse {
 		writeID, err := client.ParseWriteID(values[0])
 		if err != nil {
 			return client.Identity{}, apierror.InvalidArgument.Errorf("x-cpstore-write-id is %.64q, expected a UUIDv7", values[0])
 		}
 		return client.Identity{WriteID: writeID}, nil
 	}
-	invocationID := c.request.Header.Get("Amz-Sdk-Invocation-Id")
+	invocationID := c.request.Header.Get(invocationIDHeader)
 	if invocationID != "" && hasUniqueInvocationIDs(c.request.UserAgent()) {
 		return c.deriveIdentity(c.authorization.AccessKey, invocationID), nil
 	}

@@ -3,11 +3,9 @@ package gateway
 import (
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
-	"github.com/curlew-genomics/cpstore/internal/gateway/digest"
 )
 
 type resourceKind int
@@ -19,7 +17,7 @@ const (
 )
 
 // operation is one S3 API call. It lists every parameter and significant header
-// that handle obeys; a request with any other is refused.
+// that handle obeys; accepted_input.go decides about the others.
 type operation struct {
 	name     string
 	method   string
@@ -49,7 +47,9 @@ var (
 )
 
 // operations is searched in order, so an entry without a subresource follows those with one.
-var operations = []operation{
+var operations = slices.Concat(objectOperations, listFixedOperations(), bucketOperations)
+
+var objectOperations = []operation{
 	{"UploadPartCopy", http.MethodPut, objectResource, "uploadId", true, clustermap.Write, (*call).copyPart,
 		[]string{"partNumber"}, slices.Concat(copySourceHeaders, []string{"X-Amz-Copy-Source-Range"})},
 	{"UploadPart", http.MethodPut, objectResource, "uploadId", false, clustermap.Write, (*call).uploadPart,
@@ -64,6 +64,10 @@ var operations = []operation{
 		[]string{"max-parts", "part-number-marker"}, nil},
 	{"GetObjectTagging", http.MethodGet, objectResource, "tagging", false, clustermap.Read, (*call).getObjectTagging, versionParameter, nil},
 	{"GetObjectAcl", http.MethodGet, objectResource, "acl", false, clustermap.Read, (*call).getACL, versionParameter, nil},
+	{"GetObjectRetention", http.MethodGet, objectResource, "retention", false, clustermap.Read, (*call).getObjectLock,
+		versionParameter, nil},
+	{"GetObjectLegalHold", http.MethodGet, objectResource, "legal-hold", false, clustermap.Read, (*call).getObjectLock,
+		versionParameter, nil},
 	{"GetObjectAttributes", http.MethodGet, objectResource, "attributes", false, clustermap.Read, (*call).getObjectAttributes,
 		versionParameter, []string{"X-Amz-Object-Attributes", "X-Amz-Max-Parts", "X-Amz-Part-Number-Marker"}},
 	{"GetObject", http.MethodGet, objectResource, "", false, clustermap.Read, (*call).getObject, readParameters, readHeaders},
@@ -78,17 +82,15 @@ var operations = []operation{
 		nil, slices.Concat(attributeHeaders, []string{"X-Amz-Checksum-Type"})},
 	{"CompleteMultipartUpload", http.MethodPost, objectResource, "uploadId", false, clustermap.Write, (*call).completeUpload,
 		nil, slices.Concat(writeHeaders, []string{"X-Amz-Checksum-Type", "X-Amz-Mp-Object-Size"})},
+}
 
+var bucketOperations = []operation{
 	{"ListObjectsV2", http.MethodGet, bucketResource, "list-type", false, clustermap.Read, (*call).listObjectsV2,
 		[]string{"prefix", "delimiter", "max-keys", "encoding-type", "continuation-token", "start-after", "fetch-owner"}, nil},
 	{"ListObjectVersions", http.MethodGet, bucketResource, "versions", false, clustermap.Read, (*call).listObjectVersions,
 		[]string{"prefix", "delimiter", "max-keys", "encoding-type", "key-marker", "version-id-marker"}, nil},
 	{"ListMultipartUploads", http.MethodGet, bucketResource, "uploads", false, clustermap.Write, (*call).listUploads,
 		[]string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}, nil},
-	{"GetBucketLocation", http.MethodGet, bucketResource, "location", false, "", (*call).getBucketLocation, nil, nil},
-	{"GetBucketVersioning", http.MethodGet, bucketResource, "versioning", false, "", (*call).getBucketVersioning, nil, nil},
-	{"GetObjectLockConfiguration", http.MethodGet, bucketResource, "object-lock", false, "", (*call).getObjectLockConfiguration, nil, nil},
-	{"GetBucketTagging", http.MethodGet, bucketResource, "tagging", false, "", (*call).getBucketTagging, nil, nil},
 	{"GetBucketAcl", http.MethodGet, bucketResource, "acl", false, clustermap.Read, (*call).getACL, nil, nil},
 	{"ListObjects", http.MethodGet, bucketResource, "", false, clustermap.Read, (*call).listObjects,
 		[]string{"prefix", "delimiter", "max-keys", "encoding-type", "marker"}, nil},
@@ -102,21 +104,6 @@ var operations = []operation{
 		[]string{"prefix", "max-buckets", "continuation-token"}, nil},
 }
 
-// commonHeaders are accepted by every operation: they describe the signature or
-// the body, or have no effect without object lock, billing, archival storage and annotations.
-var commonHeaders = newSet("X-Amz-Date", "X-Amz-Content-Sha256", "X-Amz-Decoded-Content-Length", "X-Amz-Trailer",
-	"X-Amz-Sdk-Checksum-Algorithm", "X-Amz-User-Agent", "X-Amz-Api-Version", "X-Amz-Te", "X-Amz-Request-Payer",
-	"X-Amz-Bypass-Governance-Retention", "X-Amz-Optional-Object-Attributes", "X-Amz-Object-Annotation-Directive")
-
-// fixedHeaders are accepted only with the value that describes what the store does anyway.
-var fixedHeaders = map[string]string{
-	"X-Amz-Acl":                        "private",
-	"X-Amz-Storage-Class":              storageClass,
-	"X-Amz-Bucket-Object-Lock-Enabled": "false",
-	"X-Amz-Object-Ownership":           "BucketOwnerEnforced",
-	"X-Amz-Security-Token":             "",
-}
-
 func (c *call) selectOperation() error {
 	resource := serviceResource
 	if c.key != "" {
@@ -124,7 +111,7 @@ func (c *call) selectOperation() error {
 	} else if c.bucket != "" {
 		resource = bucketResource
 	}
-	_, isCopy := c.request.Header[copySourceHeader]
+	isCopy := (c.request.Method == http.MethodPut) && (c.request.Header[copySourceHeader] != nil)
 	for index := range operations {
 		candidate := &operations[index]
 		if candidate.resource == resource && candidate.method == c.request.Method && candidate.isCopy == isCopy &&
@@ -134,57 +121,4 @@ func (c *call) selectOperation() error {
 		}
 	}
 	return apierror.NotImplemented.Errorf("this %.16q request matches no supported operation", c.request.Method)
-}
-
-func (c *call) refuseUnsupportedInput() error {
-	for name := range c.query {
-		if name != "x-id" && (name == "" || name != c.operation.subresource) && !slices.Contains(c.operation.parameters, name) {
-			return apierror.NotImplemented.Errorf("the query parameter %.64q is not supported with %s", name, c.request.Method)
-		}
-	}
-	if c.query.Has("versionId") {
-		if err := validateVersionID(c.query.Get("versionId")); err != nil {
-			return err
-		}
-	}
-	for name, values := range c.request.Header {
-		if !c.operation.acceptsHeader(name, values) {
-			return apierror.NotImplemented.Errorf("the header %.64q, or its value, is not supported by %s", strings.ToLower(name), c.operation.name)
-		}
-	}
-	return nil
-}
-
-func (o *operation) acceptsHeader(name string, values []string) bool {
-	isSignificant := strings.HasPrefix(name, "X-Amz-") || strings.HasPrefix(name, "X-Cpstore-") || strings.HasPrefix(name, "If-") || name == "Content-Range"
-	if !isSignificant {
-		return true
-	}
-	if strings.HasPrefix(name, userMetadataPrefix) {
-		return slices.Contains(o.headers, userMetadataPrefix)
-	}
-	// Handlers read the first value only, so a second one would be ignored silently.
-	if len(values) > 1 && name != "X-Amz-Object-Attributes" {
-		return false
-	}
-	if fixedValue, isFixed := fixedHeaders[name]; isFixed {
-		return strings.EqualFold(values[0], fixedValue)
-	}
-	return commonHeaders[name] || slices.Contains(o.headers, name) || digest.FindAlgorithm(name) != nil
-}
-
-// validateVersionID accepts only the ID of an object in an unversioned bucket.
-func validateVersionID(versionID string) error {
-	if versionID != nullVersionID {
-		return apierror.NotImplemented.Errorf("versioning is not supported: the version ID must be %q", nullVersionID)
-	}
-	return nil
-}
-
-func newSet(elements ...string) map[string]bool {
-	set := make(map[string]bool, len(elements))
-	for _, element := range elements {
-		set[element] = true
-	}
-	return set
 }

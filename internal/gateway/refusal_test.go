@@ -21,13 +21,15 @@ func TestUnsupportedFeaturesAreNotImplemented(t *testing.T) {
 			"DELETE /runs/key?unknown", "DELETE /runs/key?versionId=3", "GET /runs/key?versionId=3", "GET /runs/key?torrent",
 			"POST /runs/key?restore", "POST /runs/key?select&select-type=2", "PATCH /runs/key", "POST /runs",
 			"PUT /runs?versioning", "PUT /runs?lifecycle", "PUT /runs?encryption", "PUT /runs?policy", "PUT /runs?tagging", "PUT /runs?object-lock",
-			"DELETE /runs?policy", "DELETE /runs?cors", "GET /runs?lifecycle",
+			"DELETE /runs?inventory&id=1", "GET /runs?inventory", "PUT /runs/key?unknown=1",
+			"PUT /runs/key?x-amz-server-side-encryption=AES256", "PUT /runs/key?x-cpstore-if-version=1",
 		} {
 			f.send(line, nil).requireError(http.StatusNotImplemented, "NotImplemented")
 		}
 		for _, header := range []string{
 			"X-Amz-Server-Side-Encryption: AES256", "X-Amz-Server-Side-Encryption-Customer-Algorithm: AES256", "X-Amz-Acl: public-read",
-			"X-Amz-Grant-Read: id=a", "X-Amz-Object-Lock-Mode: COMPLIANCE", "X-Amz-Bucket-Object-Lock-Enabled: true", "X-Amz-Storage-Class: GLACIER",
+			"X-Amz-Grant-Read: id=a", "X-Amz-Object-Lock-Mode: COMPLIANCE", "X-Amz-Bucket-Object-Lock-Enabled: true",
+			"X-Amz-Object-Lock-Legal-Hold: ON", "X-Amz-Unknown: 1",
 			"X-Amz-Checksum-Sha512: AA==", "X-Amz-Checksum-Algorithm: XXHASH3", "X-Amz-Write-Offset-Bytes: 7", "X-Amz-Website-Redirect-Location: /a",
 			"X-Amz-Security-Token: a", "Content-Range: bytes 0-1/2", "If-Unmodified-Since: Sat, 01 Jan 2000 00:00:00 GMT", `If-Match: "a", "b"`,
 		} {

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	storageClass  = "STANDARD"
-	nullVersionID = "null"
+	storageClass   = "STANDARD"
+	nullVersionID  = "null"
+	xmlContentType = "application/xml"
 )
 
 // namespace is embedded in the root element of each response.
@@ -72,11 +73,14 @@ func formatModifiedTime(modifiedAt time.Time) string {
 func (c *call) writeXML(document any) error { return c.writeXMLStatus(http.StatusOK, document) }
 
 func (c *call) writeXMLStatus(status int, document any) error {
+	if c.isDocumentPending {
+		return c.finishDocument(status, document)
+	}
 	encoded := bytes.NewBufferString(xml.Header)
 	if err := xml.NewEncoder(encoded).Encode(document); err != nil {
 		return err
 	}
-	c.setHeader("Content-Type", "application/xml")
+	c.setHeader("Content-Type", xmlContentType)
 	c.setHeader("Content-Length", strconv.Itoa(encoded.Len()))
 	c.writeHeader(status)
 	_, err := encoded.WriteTo(c.response)

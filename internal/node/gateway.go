@@ -9,10 +9,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-const (
-	gatewayRegion      = "us-east-1"
-	gatewayMemoryLimit = 1 << 30
-)
+const gatewayMemoryLimit = 1 << 30
 
 // startGateway serves S3 with the node's credential; the handler checks each caller's grants.
 func (n *Node) startGateway() error {
@@ -33,7 +30,7 @@ func (n *Node) startGateway() error {
 		return err
 	}
 	server := gateway.NewServer(gateway.NewHandler(gateway.Options{
-		Client: store, Router: n.router, Region: gatewayRegion, Domain: n.config.Domain,
+		Client: store, Router: n.router, Domain: n.config.Domain,
 		WallClock: n.clock.ReadTime, HasClusterTime: n.clock.HasClusterTime, Logger: logger, Registerer: n.registry,
 	}), n.tlsConfig, proxies, logger)
 	n.closers = append(n.closers, server.Close)

@@ -30,7 +30,6 @@ var (
 	InvalidArgument                   = Code{"InvalidArgument", http.StatusBadRequest}
 	InvalidBucketName                 = Code{"InvalidBucketName", http.StatusBadRequest}
 	InvalidDigest                     = Code{"InvalidDigest", http.StatusBadRequest}
-	InvalidLocationConstraint         = Code{"InvalidLocationConstraint", http.StatusBadRequest}
 	InvalidPart                       = Code{"InvalidPart", http.StatusBadRequest}
 	InvalidPartOrder                  = Code{"InvalidPartOrder", http.StatusBadRequest}
 	InvalidRange                      = Code{"InvalidRange", http.StatusRequestedRangeNotSatisfiable}
@@ -45,10 +44,8 @@ var (
 	MissingContentLength              = Code{"MissingContentLength", http.StatusLengthRequired}
 	NoSuchBucket                      = Code{"NoSuchBucket", http.StatusNotFound}
 	NoSuchKey                         = Code{"NoSuchKey", http.StatusNotFound}
-	NoSuchTagSet                      = Code{"NoSuchTagSet", http.StatusNotFound}
 	NoSuchUpload                      = Code{"NoSuchUpload", http.StatusNotFound}
 	NotImplemented                    = Code{"NotImplemented", http.StatusNotImplemented}
-	ObjectLockConfigurationNotFound   = Code{"ObjectLockConfigurationNotFoundError", http.StatusNotFound}
 	PreconditionFailed                = Code{"PreconditionFailed", http.StatusPreconditionFailed}
 	RequestTimeTooSkewed              = Code{"RequestTimeTooSkewed", http.StatusForbidden}
 	RequestTimeout                    = Code{"RequestTimeout", http.StatusBadRequest}

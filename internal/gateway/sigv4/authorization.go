@@ -13,20 +13,27 @@ import (
 // Authorization is a request's claim of identity. Nothing in it is trusted until Verifier.Verify succeeds.
 type Authorization struct {
 	AccessKey string
-	SignedAt  time.Time
+	// SignedAt is zero in a presigned URL of Signature Version 2, which states only its expiry.
+	SignedAt time.Time
 	// PayloadHash is the signed value of X-Amz-Content-Sha256.
 	PayloadHash string
 	IsPresigned bool
+	// HostBucket is the bucket that the Host header selects, if any. The caller sets it before Verify.
+	HostBucket string
 
-	scope          string
-	timestamp      string
-	signedHeaders  string
-	signature      string
-	expiresSeconds int64
+	isVersion2 bool
+	// expiresAt is set if IsPresigned is.
+	expiresAt     time.Time
+	scope         string
+	timestamp     string
+	signedHeaders string
+	signature     string
 }
 
 // maxSignedHeaders bounds the work that an unauthenticated request can cause.
 const maxSignedHeaders = 256
+
+var errMissingDate = apierror.AccessDenied.Errorf("the request needs a valid X-Amz-Date or Date header")
 
 // Parse extracts the signature from a request's Authorization header or from its parsed query.
 func Parse(request *http.Request, query url.Values) (*Authorization, error) {
@@ -34,12 +41,14 @@ func Parse(request *http.Request, query url.Values) (*Authorization, error) {
 	switch {
 	case header != "" && query.Has(signatureQuery):
 		return nil, apierror.InvalidArgument.Errorf("the request has both an Authorization header and an X-Amz-Signature parameter")
-	case strings.HasPrefix(header, "AWS ") || query.Has("AWSAccessKeyId"):
-		return nil, apierror.InvalidRequest.Errorf(`Signature Version 2 is not supported; use %s (in boto3: Config(signature_version="s3v4"))`, algorithm)
+	case strings.HasPrefix(header, "AWS "):
+		return parseVersion2Header(request, strings.TrimPrefix(header, "AWS "))
 	case header != "":
 		return parseHeader(request, header)
 	case query.Has(signatureQuery):
 		return parseQuery(request, query)
+	case query.Has("AWSAccessKeyId"):
+		return parseVersion2Query(request, query)
 	}
 	return nil, apierror.AccessDenied.Errorf("the request is not signed, and anonymous access is not supported")
 }
@@ -64,9 +73,13 @@ func parseHeader(request *http.Request, header string) (*Authorization, error) {
 	if authorization.timestamp == "" {
 		date, err := http.ParseTime(request.Header.Get("Date"))
 		if err != nil {
-			return nil, apierror.AccessDenied.Errorf("the request needs a valid X-Amz-Date or Date header")
+			return nil, errMissingDate
 		}
 		authorization.timestamp = date.UTC().Format(timestampLayout)
+	}
+	if (authorization.PayloadHash == "") && (request.ContentLength == 0) {
+		// Generic signers, such as curl 7, send no such header.
+		authorization.PayloadHash = EmptyPayloadHash
 	}
 	if authorization.PayloadHash == "" {
 		return nil, apierror.InvalidRequest.Errorf("the request lacks the X-Amz-Content-Sha256 header")
@@ -83,20 +96,25 @@ func parseQuery(request *http.Request, query url.Values) (*Authorization, error)
 	if err != nil {
 		return nil, malformed.Errorf("X-Amz-Expires must be a number of seconds")
 	}
+	if (expiresSeconds < 1) || (expiresSeconds > MaxPresignedSeconds) {
+		return nil, apierror.AccessDenied.Errorf(
+			"X-Amz-Expires is %d, expected 1 to %d", expiresSeconds, MaxPresignedSeconds)
+	}
 	authorization := &Authorization{
-		PayloadHash:    UnsignedPayload,
-		IsPresigned:    true,
-		timestamp:      query.Get(dateHeader),
-		signedHeaders:  query.Get("X-Amz-SignedHeaders"),
-		signature:      query.Get(signatureQuery),
-		expiresSeconds: expiresSeconds,
+		PayloadHash:   UnsignedPayload,
+		IsPresigned:   true,
+		timestamp:     query.Get(dateHeader),
+		signedHeaders: query.Get("X-Amz-SignedHeaders"),
+		signature:     query.Get(signatureQuery),
 	}
 	if query.Has(payloadHashHeader) {
 		authorization.PayloadHash = query.Get(payloadHashHeader)
 	} else if authorization.signsHeader(payloadHashHeader) {
 		authorization.PayloadHash = request.Header.Get(payloadHashHeader)
 	}
-	return authorization, authorization.parseFields(query.Get("X-Amz-Credential"), malformed)
+	err = authorization.parseFields(query.Get("X-Amz-Credential"), malformed)
+	authorization.expiresAt = authorization.SignedAt.Add(time.Duration(expiresSeconds) * time.Second)
+	return authorization, err
 }
 
 // parseFields checks the fields that both forms share. malformed is the code of its errors.

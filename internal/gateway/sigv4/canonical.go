@@ -1,4 +1,4 @@
-// Package sigv4 signs and verifies S3 requests with AWS Signature Version 4.
+// Package sigv4 signs and verifies S3 requests with AWS Signature Version 4. It also verifies Version 2.
 package sigv4
 
 import (

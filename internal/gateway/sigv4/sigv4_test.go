@@ -68,7 +68,7 @@ func verifyWire(wire []byte, secret string, now time.Time) (*http.Request, error
 	}
 	authorization, err := sigv4.Parse(request, query)
 	if err == nil {
-		_, err = sigv4.NewVerifier(region).Verify(request, query, authorization, secret, now)
+		_, err = sigv4.NewVerifier().Verify(request, query, authorization, secret, now)
 	}
 	return request, err
 }
@@ -115,7 +115,7 @@ func TestChunkSignaturesAgreeWithSDKSigner(t *testing.T) {
 }
 
 func TestCachedKeysFollowDateAndSecret(t *testing.T) {
-	signer, verifier := sigv4.NewSigner(credentials.AccessKeyID, credentials.SecretAccessKey, region), sigv4.NewVerifier(region)
+	signer, verifier := sigv4.NewSigner(credentials.AccessKeyID, credentials.SecretAccessKey, region), sigv4.NewVerifier()
 	for _, now := range []time.Time{signedAt, signedAt, signedAt.Add(2 * time.Minute)} {
 		request := newRequest("/bucket", nil, http.Header{})
 		signer.Sign(request, sigv4.EmptyPayloadHash, now)
@@ -146,10 +146,12 @@ func TestRefusesEditedRequests(t *testing.T) {
 		{"Run: 1", "Run: 1\r\nx-amz-copy-source: /other/key", apierror.AccessDenied},
 		{"Authorization:", "Ignored:", apierror.AccessDenied},
 		{"X-Amz-Date:", "Ignored:", apierror.AccessDenied},
-		{"X-Amz-Content-Sha256:", "Ignored:", apierror.InvalidRequest},
+		{"X-Amz-Content-Sha256:", "Ignored:", apierror.SignatureDoesNotMatch},
+		{"X-Amz-Content-Sha256:", "Transfer-Encoding: chunked\r\nIgnored:", apierror.InvalidRequest},
 		{"AWS4-HMAC-SHA256 ", "AWS ", apierror.InvalidRequest},
 		{"AWS4-HMAC-SHA256 ", "Basic ", apierror.AuthorizationHeaderMalformed},
-		{region, "eu-west-1", apierror.AuthorizationHeaderMalformed},
+		{region, "eu-west-1", apierror.SignatureDoesNotMatch},
+		{region, strings.Repeat("r", 65), apierror.AuthorizationHeaderMalformed},
 		{"/s3/", "/sts/", apierror.AuthorizationHeaderMalformed},
 		{"/20260301/", "/20260302/", apierror.AuthorizationHeaderMalformed},
 		{"=host;", "=", apierror.AuthorizationHeaderMalformed},
@@ -218,10 +220,10 @@ func BenchmarkVerify(b *testing.B) {
 	signWithSDK(b, request)
 	for _, isCached := range []bool{false, true} {
 		b.Run(fmt.Sprintf("cached=%t", isCached), func(b *testing.B) {
-			verifier := sigv4.NewVerifier(region)
+			verifier := sigv4.NewVerifier()
 			for b.Loop() {
 				if !isCached {
-					verifier = sigv4.NewVerifier(region)
+					verifier = sigv4.NewVerifier()
 				}
 				authorization, err := sigv4.Parse(request, nil)
 				require.NoError(b, err)

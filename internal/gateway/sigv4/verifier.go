@@ -20,34 +20,45 @@ const (
 // maxCachedKeys bounds the cache of signing keys, which is emptied when full.
 const maxCachedKeys = 16 << 10
 
-type cacheKey struct{ secret, date string }
+// maxRegionBytes bounds the size of a cached key.
+const maxRegionBytes = 64
 
-// Verifier checks signatures for one region. It is safe for concurrent use.
+var errSignatureMismatch = apierror.SignatureDoesNotMatch.Errorf(
+	"the signature does not match the request; check the secret key")
+
+type cacheKey struct{ secret, scope string }
+
+// Verifier checks signatures for any region, since a secret is valid in one cluster only.
+// It is safe for concurrent use.
 type Verifier struct {
-	region string
-	mutex  sync.RWMutex
+	mutex sync.RWMutex
 	// keys holds only keys that have verified a signature.
 	keys map[cacheKey]*signingKey
 }
 
-// NewVerifier returns a Verifier that accepts signatures for region.
-func NewVerifier(region string) *Verifier {
-	return &Verifier{region: region, keys: map[cacheKey]*signingKey{}}
+// NewVerifier returns a Verifier with an empty cache.
+func NewVerifier() *Verifier {
+	return &Verifier{keys: map[cacheKey]*signingKey{}}
 }
 
 // Verify checks that the holder of secret signed the request, that the signature
 // is valid at now, and that it covers every x-amz-* header. It does not read the
 // body: the caller checks it against PayloadHash, or with the returned ChunkSigner.
 func (v *Verifier) Verify(request *http.Request, query url.Values, authorization *Authorization, secret string, now time.Time) (ChunkSigner, error) {
-	if err := v.checkClaims(request, authorization, now); err != nil {
+	if err := authorization.CheckTime(now); err != nil {
 		return ChunkSigner{}, err
 	}
-	date := authorization.timestamp[:dateLength]
+	if authorization.isVersion2 {
+		return ChunkSigner{}, verifyVersion2(request, query, authorization, secret)
+	}
+	if err := checkClaims(request, query, authorization); err != nil {
+		return ChunkSigner{}, err
+	}
 	v.mutex.RLock()
-	key, isCached := v.keys[cacheKey{secret, date}]
+	key, isCached := v.keys[cacheKey{secret, authorization.scope}]
 	v.mutex.RUnlock()
 	if !isCached {
-		key = deriveKey(secret, date, v.region)
+		key = deriveKey(secret, authorization.timestamp[:dateLength], authorization.getRegion())
 	}
 	isSignedPath := func(escapedPath string) bool {
 		digest := hashCanonicalRequest(request, escapedPath, query, authorization.signedHeaders, authorization.PayloadHash)
@@ -55,29 +66,33 @@ func (v *Verifier) Verify(request *http.Request, query url.Values, authorization
 	}
 	// Some clients sign the path as they send it. Both encodings decode to the same key.
 	if !isSignedPath(EscapePath(request.URL.Path)) && !isSignedPath(request.URL.EscapedPath()) {
-		return ChunkSigner{}, apierror.SignatureDoesNotMatch.Errorf("the signature does not match the request; check the secret key")
+		return ChunkSigner{}, errSignatureMismatch
 	}
 	if !isCached {
 		v.mutex.Lock()
 		if len(v.keys) >= maxCachedKeys {
 			clear(v.keys)
 		}
-		v.keys[cacheKey{secret, strings.Clone(date)}] = key
+		v.keys[cacheKey{secret, key.scope}] = key
 		v.mutex.Unlock()
 	}
 	return ChunkSigner{key: key, timestamp: authorization.timestamp, previousSignature: authorization.signature}, nil
 }
 
-func (v *Verifier) checkClaims(request *http.Request, authorization *Authorization, now time.Time) error {
-	if region := strings.TrimSuffix(authorization.scope[dateLength+1:], scopeSuffix); region != v.region {
-		return apierror.AuthorizationHeaderMalformed.Errorf("the region %.64q is wrong; expecting %q", region, v.region)
-	}
-	if err := authorization.CheckTime(now); err != nil {
-		return err
+func (a *Authorization) getRegion() string {
+	return strings.TrimSuffix(a.scope[dateLength+1:], scopeSuffix)
+}
+
+func checkClaims(request *http.Request, query url.Values, authorization *Authorization) error {
+	if len(authorization.getRegion()) > maxRegionBytes {
+		return apierror.AuthorizationHeaderMalformed.Errorf("the region has more than %d bytes", maxRegionBytes)
 	}
 	for name := range request.Header {
 		// The payload hash is part of the canonical request even when it is not listed.
-		if strings.HasPrefix(name, "X-Amz-") && name != payloadHashHeader && !authorization.signsHeader(name) {
+		if !strings.HasPrefix(name, "X-Amz-") || (name == payloadHashHeader) {
+			continue
+		}
+		if !authorization.signsHeader(name) && !hasHeaderParameter(query, name) {
 			return apierror.AccessDenied.Errorf("the header %.128q is not signed", strings.ToLower(name))
 		}
 	}
@@ -90,12 +105,8 @@ func (a *Authorization) CheckTime(now time.Time) error {
 	case age < -MaxClockSkew, (age > MaxClockSkew) && !a.IsPresigned:
 		return apierror.RequestTimeTooSkewed.Errorf(
 			"the request time %s differs from the server time %s by more than %s",
-			a.timestamp, now.UTC().Format(timestampLayout), MaxClockSkew)
-	case !a.IsPresigned:
-	case (a.expiresSeconds < 1) || (a.expiresSeconds > MaxPresignedSeconds):
-		return apierror.AccessDenied.Errorf(
-			"X-Amz-Expires is %d, expected 1 to %d", a.expiresSeconds, MaxPresignedSeconds)
-	case age > time.Duration(a.expiresSeconds)*time.Second:
+			a.SignedAt.UTC().Format(timestampLayout), now.UTC().Format(timestampLayout), MaxClockSkew)
+	case a.IsPresigned && now.After(a.expiresAt):
 		return apierror.AccessDenied.Errorf("the presigned URL has expired")
 	}
 	return nil

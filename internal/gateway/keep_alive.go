@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"encoding/xml"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// A copy sends nothing until it commits, so a long one would outlast the client's read timeout. Like Amazon S3,
+// the gateway then sends status 200 and the XML declaration early, and blanks until the document is known.
+
+const (
+	// keepAliveInterval is half of the shortest read timeout that the AWS CLI accepts.
+	keepAliveInterval = 500 * time.Millisecond
+	// exactStatusTimeout delays the first blank for a caller that depends on the status or on the version header.
+	// It is below the default read timeouts of the SDKs, which start at 30 s.
+	exactStatusTimeout = 20 * time.Second
+)
+
+// startKeepAlive sends blanks during a copy of size bytes. The caller must not use the response until it has called stop.
+func (c *call) startKeepAlive(size int64) (stop func()) {
+	if !isLargeTransfer(size) {
+		return func() {}
+	}
+	delay := keepAliveInterval
+	for _, name := range writeHeaders {
+		if c.request.Header[name] != nil {
+			delay = exactStatusTimeout
+		}
+	}
+	stopped := make(chan struct{})
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(delay):
+				c.sendBlank()
+				delay = keepAliveInterval
+			}
+		}
+	})
+	return func() {
+		close(stopped)
+		sender.Wait()
+	}
+}
+
+// sendBlank ignores errors, because a disconnect cancels the call.
+func (c *call) sendBlank() {
+	text := " "
+	if !c.isDocumentPending {
+		c.isDocumentPending = true
+		c.setHeader("Content-Type", xmlContentType)
+		c.writeHeader(http.StatusOK)
+		text = xml.Header
+	}
+	_, _ = io.WriteString(c.response, text)
+	_ = http.NewResponseController(c.response.ResponseWriter).Flush()
+}
+
+// finishDocument ends a response that sendBlank has begun. status only reaches the metrics.
+func (c *call) finishDocument(status int, document any) error {
+	c.isDocumentPending = false
+	c.status = status
+	// The AWS SDKs look for an error in the body. Another client could take it for a success, and delete the source.
+	if (status != http.StatusOK) && (c.request.Header[invocationIDHeader] == nil) {
+		return getConnection(c.request).Close()
+	}
+	return xml.NewEncoder(c.response).Encode(document)
+}

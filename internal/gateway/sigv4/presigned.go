@@ -1,0 +1,70 @@
+package sigv4
+
+import (
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// signatureParameters authenticate a presigned URL.
+var signatureParameters = []string{
+	"X-Amz-Algorithm", "X-Amz-Credential", dateHeader, "X-Amz-Expires", "X-Amz-SignedHeaders", signatureQuery,
+	payloadHashHeader, "AWSAccessKeyId", "Expires", "Signature",
+}
+
+// Presign returns a URL with which anybody may send method to target, which has no query, from now until
+// lifetime has passed. target.Path holds the unescaped path.
+func (s *Signer) Presign(method string, target url.URL, now time.Time, lifetime time.Duration) string {
+	timestamp := now.UTC().Format(timestampLayout)
+	key := deriveKey(s.secretKey, timestamp[:dateLength], s.region)
+	query := url.Values{
+		"X-Amz-Algorithm":     {algorithm},
+		"X-Amz-Credential":    {s.accessKey + "/" + key.scope},
+		dateHeader:            {timestamp},
+		"X-Amz-Expires":       {strconv.Itoa(int(lifetime.Seconds()))},
+		"X-Amz-SignedHeaders": {"host"},
+	}
+	target.RawPath = EscapePath(target.Path)
+	request := &http.Request{Method: method, URL: &target}
+	digest := hashCanonicalRequest(request, target.RawPath, query, "host", UnsignedPayload)
+	query.Set(signatureQuery, key.sign(algorithm, timestamp, "", digest))
+	target.RawQuery = query.Encode()
+	return target.String()
+}
+
+// isHeaderParameter reports whether a query parameter stands for a header, which a presigner has moved there.
+func (a *Authorization) isHeaderParameter(name string) bool {
+	name = strings.ToLower(name)
+	isExtension := strings.HasPrefix(name, "x-amz-")
+	if a.isVersion2 {
+		return a.IsPresigned && (isExtension || (name == "content-type") || (name == "content-md5"))
+	}
+	return isExtension
+}
+
+func hasHeaderParameter(query url.Values, headerName string) bool {
+	return query.Has(headerName) || query.Has(strings.ToLower(headerName))
+}
+
+// ExtractHeaders removes the signature from a verified query, and also removes and returns the parameters that stand
+// for headers. They must replace the request's headers of the same names, which the signature may not cover.
+func (a *Authorization) ExtractHeaders(query url.Values) http.Header {
+	var header http.Header
+	for name, values := range query {
+		if slices.Contains(signatureParameters, name) {
+			delete(query, name)
+		} else if a.isHeaderParameter(name) {
+			if header == nil {
+				header = http.Header{}
+			}
+			for _, value := range values {
+				header.Add(name, value)
+			}
+			delete(query, name)
+		}
+	}
+	return header
+}
