@@ -15,6 +15,7 @@ import (
 
 func (a *application) newMaintenanceCommand() *cobra.Command {
 	var duration time.Duration
+	var isForced bool
 	start := &cobra.Command{
 		Use:   "start node|machine|rack NAME",
 		Short: "Rebuild nothing for these servers, and pause rebalancing",
@@ -23,29 +24,31 @@ func (a *application) newMaintenanceCommand() *cobra.Command {
 			if duration < time.Second {
 				return newUsageError("--for is %s, expected at least 1s", duration)
 			}
-			return a.setMaintenance(ctx, router, arguments, duration)
+			return a.setMaintenance(ctx, router, arguments, duration, isForced)
 		}),
 	}
 	start.Flags().DurationVar(&duration, "for", 8*time.Hour, "end the maintenance after `DURATION` at the latest")
+	start.Flags().BoolVar(&isForced, "force", false,
+		"start even if stopping the servers would lose a metadata majority or make objects unreadable")
 	end := &cobra.Command{
 		Use:   "end node|machine|rack NAME",
 		Short: "End a maintenance",
 		Args:  cobra.ExactArgs(2),
 		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, arguments []string) error {
-			return a.setMaintenance(ctx, router, arguments, 0)
+			return a.setMaintenance(ctx, router, arguments, 0, false)
 		}),
 	}
 	return newParentCommand("maintenance", "Take servers down without a rebuild of their data", start, end)
 }
 
 func (a *application) setMaintenance(
-	ctx context.Context, router *routing.Router, arguments []string, duration time.Duration,
+	ctx context.Context, router *routing.Router, arguments []string, duration time.Duration, isForced bool,
 ) error {
 	selector := admin.NodeSelector{Kind: arguments[0], Label: arguments[1]}
 	if !slices.Contains([]string{"node", "machine", "rack"}, selector.Kind) {
 		return newUsageError("invalid argument %q, expected node, machine or rack", selector.Kind)
 	}
-	names, err := admin.SetMaintenance(ctx, router, selector, duration)
+	names, err := admin.SetMaintenance(ctx, router, selector, duration, isForced)
 	if err != nil {
 		return err
 	}

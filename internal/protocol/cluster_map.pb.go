@@ -74,7 +74,7 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 }
 
 // State applies to nodes and disks. Active and lost alternate automatically;
-// draining and removed are irreversible.
+// an operator can cancel draining; removed is irreversible.
 type State int32
 
 const (
@@ -538,8 +538,10 @@ type Node struct {
 	MaintenanceEndUnixMs int64 `protobuf:"varint,70,opt,name=maintenance_end_unix_ms,json=maintenanceEndUnixMs,proto3" json:"maintenance_end_unix_ms,omitempty"`
 	// The epoch of the latest SET_MAINTENANCE.
 	MaintenanceEpoch uint64 `protobuf:"varint,71,opt,name=maintenance_epoch,json=maintenanceEpoch,proto3" json:"maintenance_epoch,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As Disk.drain_epoch.
+	DrainEpoch    uint64 `protobuf:"varint,72,opt,name=drain_epoch,json=drainEpoch,proto3" json:"drain_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -712,6 +714,13 @@ func (x *Node) GetMaintenanceEpoch() uint64 {
 	return 0
 }
 
+func (x *Node) GetDrainEpoch() uint64 {
+	if x != nil {
+		return x.DrainEpoch
+	}
+	return 0
+}
+
 type Disk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -741,6 +750,8 @@ type Disk struct {
 	// From Revision2: its store had been replaced and is back, which may have hidden its successor. Its obsolete
 	// fragments may be the only reachable copies, so none is deleted until the planner clears this.
 	IsReturned bool `protobuf:"varint,15,opt,name=is_returned,json=isReturned,proto3" json:"is_returned,omitempty"`
+	// From Revision2: the epoch at which a drain was last started or cancelled.
+	DrainEpoch uint64 `protobuf:"varint,72,opt,name=drain_epoch,json=drainEpoch,proto3" json:"drain_epoch,omitempty"`
 	// From the latest heartbeat that reported the disk online or, at Revision1, its registration.
 	Class         DiskClass `protobuf:"varint,60,opt,name=class,proto3,enum=cpstore.DiskClass" json:"class,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -880,6 +891,13 @@ func (x *Disk) GetIsReturned() bool {
 		return x.IsReturned
 	}
 	return false
+}
+
+func (x *Disk) GetDrainEpoch() uint64 {
+	if x != nil {
+		return x.DrainEpoch
+	}
+	return 0
 }
 
 func (x *Disk) GetClass() DiskClass {
@@ -1560,7 +1578,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x17repair_bytes_per_second\x18\x0e \x01(\x04R\x14repairBytesPerSecond\x123\n" +
 	"\x16scrub_bytes_per_second\x18\x0f \x01(\x04R\x13scrubBytesPerSecond\x12\x1a\n" +
 	"\brevision\x18\x10 \x01(\rR\brevision\x122\n" +
-	"\x15is_rebalancing_paused\x18F \x01(\bR\x13isRebalancingPaused\"\xe6\x04\n" +
+	"\x15is_rebalancing_paused\x18F \x01(\bR\x13isRebalancingPaused\"\x87\x05\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -1584,7 +1602,9 @@ const file_cluster_map_proto_rawDesc = "" +
 	"mountPoint\x12!\n" +
 	"\fis_unmounted\x18\x1f \x01(\bR\visUnmounted\x125\n" +
 	"\x17maintenance_end_unix_ms\x18F \x01(\x03R\x14maintenanceEndUnixMs\x12+\n" +
-	"\x11maintenance_epoch\x18G \x01(\x04R\x10maintenanceEpoch\"\xf1\x03\n" +
+	"\x11maintenance_epoch\x18G \x01(\x04R\x10maintenanceEpoch\x12\x1f\n" +
+	"\vdrain_epoch\x18H \x01(\x04R\n" +
+	"drainEpoch\"\x92\x04\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x17\n" +
@@ -1607,7 +1627,9 @@ const file_cluster_map_proto_rawDesc = "" +
 	"mountPoint\x12!\n" +
 	"\fis_unmounted\x18\x0e \x01(\bR\visUnmounted\x12\x1f\n" +
 	"\vis_returned\x18\x0f \x01(\bR\n" +
-	"isReturned\x12(\n" +
+	"isReturned\x12\x1f\n" +
+	"\vdrain_epoch\x18H \x01(\x04R\n" +
+	"drainEpoch\x12(\n" +
 	"\x05class\x18< \x01(\x0e2\x12.cpstore.DiskClassR\x05class\"\xf3\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +

@@ -136,6 +136,7 @@ func (m *Node) CloneVT() *Node {
 	r.IsUnmounted = m.IsUnmounted
 	r.MaintenanceEndUnixMs = m.MaintenanceEndUnixMs
 	r.MaintenanceEpoch = m.MaintenanceEpoch
+	r.DrainEpoch = m.DrainEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -167,6 +168,7 @@ func (m *Disk) CloneVT() *Disk {
 	r.MountPoint = m.MountPoint
 	r.IsUnmounted = m.IsUnmounted
 	r.IsReturned = m.IsReturned
+	r.DrainEpoch = m.DrainEpoch
 	r.Class = m.Class
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -622,6 +624,9 @@ func (this *Node) EqualVT(that *Node) bool {
 	if this.MaintenanceEpoch != that.MaintenanceEpoch {
 		return false
 	}
+	if this.DrainEpoch != that.DrainEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -684,6 +689,9 @@ func (this *Disk) EqualVT(that *Disk) bool {
 		return false
 	}
 	if this.Class != that.Class {
+		return false
+	}
+	if this.DrainEpoch != that.DrainEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1271,6 +1279,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DrainEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainEpoch))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.MaintenanceEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceEpoch))
 		i--
@@ -1450,6 +1465,13 @@ func (m *Disk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DrainEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainEpoch))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Class != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Class))
@@ -2326,6 +2348,9 @@ func (m *Node) SizeVT() (n int) {
 	if m.MaintenanceEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaintenanceEpoch))
 	}
+	if m.DrainEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DrainEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2385,6 +2410,9 @@ func (m *Disk) SizeVT() (n int) {
 	}
 	if m.Class != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Class))
+	}
+	if m.DrainEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DrainEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3805,6 +3833,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainEpoch", wireType)
+			}
+			m.DrainEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DrainEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4177,6 +4224,25 @@ func (m *Disk) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Class |= DiskClass(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainEpoch", wireType)
+			}
+			m.DrainEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DrainEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1217,8 +1217,12 @@ func (x *RevokeKeyRequest) GetId() string {
 }
 
 type DrainNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Optional. A drain that was cancelled after this epoch is not started again, which stops a delayed duplicate.
+	KnownEpoch uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	// Skips the check of the free space.
+	IsForced      bool `protobuf:"varint,3,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1260,9 +1264,26 @@ func (x *DrainNodeRequest) GetName() string {
 	return ""
 }
 
+func (x *DrainNodeRequest) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
+func (x *DrainNodeRequest) GetIsForced() bool {
+	if x != nil {
+		return x.IsForced
+	}
+	return false
+}
+
 type DrainDiskRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DiskId        uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	DiskId uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	// Both as in DrainNodeRequest.
+	KnownEpoch    uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	IsForced      bool   `protobuf:"varint,3,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1304,20 +1325,98 @@ func (x *DrainDiskRequest) GetDiskId() uint32 {
 	return 0
 }
 
+func (x *DrainDiskRequest) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
+func (x *DrainDiskRequest) GetIsForced() bool {
+	if x != nil {
+		return x.IsForced
+	}
+	return false
+}
+
+// CancelDrainRequest names a disk or, if disk_id is 0, a node.
+type CancelDrainRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	NodeName string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	DiskId   uint32                 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	// A drain that started after this epoch is not cancelled.
+	KnownEpoch    uint64 `protobuf:"varint,3,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelDrainRequest) Reset() {
+	*x = CancelDrainRequest{}
+	mi := &file_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelDrainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelDrainRequest) ProtoMessage() {}
+
+func (x *CancelDrainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelDrainRequest.ProtoReflect.Descriptor instead.
+func (*CancelDrainRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CancelDrainRequest) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *CancelDrainRequest) GetDiskId() uint32 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *CancelDrainRequest) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
 type SetMaintenanceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	NodeIds []uint32               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	// 0 ends the maintenance.
 	DurationMs uint64 `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
 	// A node with a later maintenance_epoch is not changed, so a delayed duplicate has no effect.
-	KnownEpoch    uint64 `protobuf:"varint,3,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	KnownEpoch uint64 `protobuf:"varint,3,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	// Skips the check that the cluster stays readable without the nodes.
+	IsForced      bool `protobuf:"varint,4,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1428,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1441,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetMaintenanceRequest) GetNodeIds() []uint32 {
@@ -1366,6 +1465,13 @@ func (x *SetMaintenanceRequest) GetKnownEpoch() uint64 {
 	return 0
 }
 
+func (x *SetMaintenanceRequest) GetIsForced() bool {
+	if x != nil {
+		return x.IsForced
+	}
+	return false
+}
+
 // ConfirmRecoveryRequest confirms the recoveries up to known_epoch, so a delayed duplicate confirms no later one.
 type ConfirmRecoveryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1376,7 +1482,7 @@ type ConfirmRecoveryRequest struct {
 
 func (x *ConfirmRecoveryRequest) Reset() {
 	*x = ConfirmRecoveryRequest{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1494,7 @@ func (x *ConfirmRecoveryRequest) String() string {
 func (*ConfirmRecoveryRequest) ProtoMessage() {}
 
 func (x *ConfirmRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1507,7 @@ func (x *ConfirmRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConfirmRecoveryRequest) GetKnownEpoch() uint64 {
@@ -1422,7 +1528,7 @@ type ForgetMountRequest struct {
 
 func (x *ForgetMountRequest) Reset() {
 	*x = ForgetMountRequest{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1540,7 @@ func (x *ForgetMountRequest) String() string {
 func (*ForgetMountRequest) ProtoMessage() {}
 
 func (x *ForgetMountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1553,7 @@ func (x *ForgetMountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetMountRequest.ProtoReflect.Descriptor instead.
 func (*ForgetMountRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ForgetMountRequest) GetNodeName() string {
@@ -1475,7 +1581,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1593,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1606,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -1526,7 +1632,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1644,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1657,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ClusterStatus) GetMap() *ClusterMap {
@@ -1609,7 +1715,7 @@ type ActivitySample struct {
 
 func (x *ActivitySample) Reset() {
 	*x = ActivitySample{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1727,7 @@ func (x *ActivitySample) String() string {
 func (*ActivitySample) ProtoMessage() {}
 
 func (x *ActivitySample) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1740,7 @@ func (x *ActivitySample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivitySample.ProtoReflect.Descriptor instead.
 func (*ActivitySample) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ActivitySample) GetUnixMs() int64 {
@@ -1729,7 +1835,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1847,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1860,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeStatus) GetNodeId() uint32 {
@@ -1840,7 +1946,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1958,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1971,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GroupStatus) GetGroupId() uint32 {
@@ -1907,7 +2013,7 @@ type GetWitnessRequest struct {
 
 func (x *GetWitnessRequest) Reset() {
 	*x = GetWitnessRequest{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2025,7 @@ func (x *GetWitnessRequest) String() string {
 func (*GetWitnessRequest) ProtoMessage() {}
 
 func (x *GetWitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2038,7 @@ func (x *GetWitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWitnessRequest.ProtoReflect.Descriptor instead.
 func (*GetWitnessRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetWitnessRequest) GetStoreId() uint64 {
@@ -1964,7 +2070,7 @@ type GetWitnessResponse struct {
 
 func (x *GetWitnessResponse) Reset() {
 	*x = GetWitnessResponse{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2082,7 @@ func (x *GetWitnessResponse) String() string {
 func (*GetWitnessResponse) ProtoMessage() {}
 
 func (x *GetWitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2095,7 @@ func (x *GetWitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWitnessResponse.ProtoReflect.Descriptor instead.
 func (*GetWitnessResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetWitnessResponse) GetCount() uint64 {
@@ -2129,17 +2235,29 @@ const file_control_proto_rawDesc = "" +
 	"\vknown_epoch\x18F \x01(\x04R\n" +
 	"knownEpoch\"\"\n" +
 	"\x10RevokeKeyRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"&\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"d\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"+\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
+	"knownEpoch\x12\x1b\n" +
+	"\tis_forced\x18\x03 \x01(\bR\bisForced\"i\n" +
 	"\x10DrainDiskRequest\x12\x17\n" +
-	"\adisk_id\x18\x01 \x01(\rR\x06diskId\"t\n" +
+	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1f\n" +
+	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
+	"knownEpoch\x12\x1b\n" +
+	"\tis_forced\x18\x03 \x01(\bR\bisForced\"k\n" +
+	"\x12CancelDrainRequest\x12\x1b\n" +
+	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x17\n" +
+	"\adisk_id\x18\x02 \x01(\rR\x06diskId\x12\x1f\n" +
+	"\vknown_epoch\x18\x03 \x01(\x04R\n" +
+	"knownEpoch\"\x91\x01\n" +
 	"\x15SetMaintenanceRequest\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x04R\n" +
 	"durationMs\x12\x1f\n" +
 	"\vknown_epoch\x18\x03 \x01(\x04R\n" +
-	"knownEpoch\"9\n" +
+	"knownEpoch\x12\x1b\n" +
+	"\tis_forced\x18\x04 \x01(\bR\bisForced\"9\n" +
 	"\x16ConfirmRecoveryRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\"R\n" +
@@ -2207,7 +2325,7 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_control_proto_goTypes = []any{
 	(*MapChange)(nil),              // 0: cpstore.MapChange
 	(*RegisterNodeRequest)(nil),    // 1: cpstore.RegisterNodeRequest
@@ -2227,27 +2345,28 @@ var file_control_proto_goTypes = []any{
 	(*RevokeKeyRequest)(nil),       // 15: cpstore.RevokeKeyRequest
 	(*DrainNodeRequest)(nil),       // 16: cpstore.DrainNodeRequest
 	(*DrainDiskRequest)(nil),       // 17: cpstore.DrainDiskRequest
-	(*SetMaintenanceRequest)(nil),  // 18: cpstore.SetMaintenanceRequest
-	(*ConfirmRecoveryRequest)(nil), // 19: cpstore.ConfirmRecoveryRequest
-	(*ForgetMountRequest)(nil),     // 20: cpstore.ForgetMountRequest
-	(*UpdateSettingsRequest)(nil),  // 21: cpstore.UpdateSettingsRequest
-	(*ClusterStatus)(nil),          // 22: cpstore.ClusterStatus
-	(*ActivitySample)(nil),         // 23: cpstore.ActivitySample
-	(*NodeStatus)(nil),             // 24: cpstore.NodeStatus
-	(*GroupStatus)(nil),            // 25: cpstore.GroupStatus
-	(*GetWitnessRequest)(nil),      // 26: cpstore.GetWitnessRequest
-	(*GetWitnessResponse)(nil),     // 27: cpstore.GetWitnessResponse
-	(*Node)(nil),                   // 28: cpstore.Node
-	(*Disk)(nil),                   // 29: cpstore.Disk
-	(DiskClass)(0),                 // 30: cpstore.DiskClass
-	(*RepairReport)(nil),           // 31: cpstore.RepairReport
-	(*AccessKey)(nil),              // 32: cpstore.AccessKey
-	(*Settings)(nil),               // 33: cpstore.Settings
-	(*ClusterMap)(nil),             // 34: cpstore.ClusterMap
+	(*CancelDrainRequest)(nil),     // 18: cpstore.CancelDrainRequest
+	(*SetMaintenanceRequest)(nil),  // 19: cpstore.SetMaintenanceRequest
+	(*ConfirmRecoveryRequest)(nil), // 20: cpstore.ConfirmRecoveryRequest
+	(*ForgetMountRequest)(nil),     // 21: cpstore.ForgetMountRequest
+	(*UpdateSettingsRequest)(nil),  // 22: cpstore.UpdateSettingsRequest
+	(*ClusterStatus)(nil),          // 23: cpstore.ClusterStatus
+	(*ActivitySample)(nil),         // 24: cpstore.ActivitySample
+	(*NodeStatus)(nil),             // 25: cpstore.NodeStatus
+	(*GroupStatus)(nil),            // 26: cpstore.GroupStatus
+	(*GetWitnessRequest)(nil),      // 27: cpstore.GetWitnessRequest
+	(*GetWitnessResponse)(nil),     // 28: cpstore.GetWitnessResponse
+	(*Node)(nil),                   // 29: cpstore.Node
+	(*Disk)(nil),                   // 30: cpstore.Disk
+	(DiskClass)(0),                 // 31: cpstore.DiskClass
+	(*RepairReport)(nil),           // 32: cpstore.RepairReport
+	(*AccessKey)(nil),              // 33: cpstore.AccessKey
+	(*Settings)(nil),               // 34: cpstore.Settings
+	(*ClusterMap)(nil),             // 35: cpstore.ClusterMap
 }
 var file_control_proto_depIdxs = []int32{
-	28, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
-	29, // 1: cpstore.RegisterNodeRequest.disks:type_name -> cpstore.Disk
+	29, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
+	30, // 1: cpstore.RegisterNodeRequest.disks:type_name -> cpstore.Disk
 	8,  // 2: cpstore.HeartbeatRequest.disks:type_name -> cpstore.DiskReport
 	9,  // 3: cpstore.HeartbeatRequest.groups:type_name -> cpstore.GroupReport
 	3,  // 4: cpstore.HeartbeatRequest.sync_count:type_name -> cpstore.SyncCount
@@ -2255,20 +2374,20 @@ var file_control_proto_depIdxs = []int32{
 	6,  // 6: cpstore.HeartbeatRequest.divergences:type_name -> cpstore.Divergence
 	5,  // 7: cpstore.HeartbeatRequest.metadata_space:type_name -> cpstore.MetadataSpace
 	3,  // 8: cpstore.HeartbeatResponse.sync_counts:type_name -> cpstore.SyncCount
-	30, // 9: cpstore.DiskReport.class:type_name -> cpstore.DiskClass
-	31, // 10: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
-	32, // 11: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
-	33, // 12: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
-	34, // 13: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
-	24, // 14: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
-	25, // 15: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
-	23, // 16: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
+	31, // 9: cpstore.DiskReport.class:type_name -> cpstore.DiskClass
+	32, // 10: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
+	33, // 11: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
+	34, // 12: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
+	35, // 13: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
+	25, // 14: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
+	26, // 15: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
+	24, // 16: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
 	8,  // 17: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
 	10, // 18: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
 	6,  // 19: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
 	5,  // 20: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
 	9,  // 21: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
-	34, // 22: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
+	35, // 22: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
 	23, // [23:23] is the sub-list for method output_type
 	23, // [23:23] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
@@ -2290,7 +2409,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -189,8 +189,10 @@ type RepairReport struct {
 	IsSearching bool `protobuf:"varint,8,opt,name=is_searching,json=isSearching,proto3" json:"is_searching,omitempty"`
 	// Every stripe obeys the placement rule under the labels of this map epoch. Set only while a node is relabeling.
 	PlacementEpoch uint64 `protobuf:"varint,9,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The epoch of the map that drained_disk_ids is based on.
+	CountEpoch    uint64 `protobuf:"varint,10,opt,name=count_epoch,json=countEpoch,proto3" json:"count_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RepairReport) Reset() {
@@ -286,6 +288,13 @@ func (x *RepairReport) GetPlacementEpoch() uint64 {
 	return 0
 }
 
+func (x *RepairReport) GetCountEpoch() uint64 {
+	if x != nil {
+		return x.CountEpoch
+	}
+	return 0
+}
+
 var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
@@ -302,7 +311,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x17unreadable_object_count\x18\x03 \x01(\x04R\x15unreadableObjectCount\x12-\n" +
 	"\x12unreadable_objects\x18\x04 \x03(\tR\x11unreadableObjects\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x120\n" +
-	"\x14index_mismatch_count\x18( \x01(\x04R\x12indexMismatchCount\"\xb5\x03\n" +
+	"\x14index_mismatch_count\x18( \x01(\x04R\x12indexMismatchCount\"\xd6\x03\n" +
 	"\fRepairReport\x122\n" +
 	"\x15degraded_stripe_count\x18\x01 \x01(\x04R\x13degradedStripeCount\x126\n" +
 	"\x17unreadable_stripe_count\x18\x02 \x01(\x04R\x15unreadableStripeCount\x126\n" +
@@ -312,7 +321,10 @@ const file_repair_proto_rawDesc = "" +
 	"\x13is_count_incomplete\x18\x06 \x01(\bR\x11isCountIncomplete\x124\n" +
 	"\x16unreachable_disks_hash\x18\a \x01(\x06R\x14unreachableDisksHash\x12!\n" +
 	"\fis_searching\x18\b \x01(\bR\visSearching\x12'\n" +
-	"\x0fplacement_epoch\x18\t \x01(\x04R\x0eplacementEpochB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\x0fplacement_epoch\x18\t \x01(\x04R\x0eplacementEpoch\x12\x1f\n" +
+	"\vcount_epoch\x18\n" +
+	" \x01(\x04R\n" +
+	"countEpochB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_repair_proto_rawDescOnce sync.Once

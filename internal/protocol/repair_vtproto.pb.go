@@ -86,6 +86,7 @@ func (m *RepairReport) CloneVT() *RepairReport {
 	r.UnreachableDisksHash = m.UnreachableDisksHash
 	r.IsSearching = m.IsSearching
 	r.PlacementEpoch = m.PlacementEpoch
+	r.CountEpoch = m.CountEpoch
 	if rhs := m.DrainedDiskIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -204,6 +205,9 @@ func (this *RepairReport) EqualVT(that *RepairReport) bool {
 		return false
 	}
 	if this.PlacementEpoch != that.PlacementEpoch {
+		return false
+	}
+	if this.CountEpoch != that.CountEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -372,6 +376,11 @@ func (m *RepairReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CountEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountEpoch))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.PlacementEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlacementEpoch))
 		i--
@@ -534,6 +543,9 @@ func (m *RepairReport) SizeVT() (n int) {
 	}
 	if m.PlacementEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PlacementEpoch))
+	}
+	if m.CountEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CountEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1102,6 +1114,25 @@ func (m *RepairReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PlacementEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountEpoch", wireType)
+			}
+			m.CountEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

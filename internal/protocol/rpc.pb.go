@@ -75,6 +75,7 @@ const (
 	Method_SET_MAINTENANCE  Method = 76 // Returns MapChange.
 	Method_FORGET_MOUNT     Method = 79 // Returns MapChange.
 	Method_UPDATE_BUCKET    Method = 90 // Returns MapChange.
+	Method_CANCEL_DRAIN     Method = 81 // Returns MapChange.
 )
 
 // Enum value maps for Method.
@@ -124,6 +125,7 @@ var (
 		76:  "SET_MAINTENANCE",
 		79:  "FORGET_MOUNT",
 		90:  "UPDATE_BUCKET",
+		81:  "CANCEL_DRAIN",
 	}
 	Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED": 0,
@@ -170,6 +172,7 @@ var (
 		"SET_MAINTENANCE":    76,
 		"FORGET_MOUNT":       79,
 		"UPDATE_BUCKET":      90,
+		"CANCEL_DRAIN":       81,
 	}
 )
 
@@ -659,7 +662,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12'\n" +
 	"\x06method\x18\x06 \x01(\x0e2\x0f.cpstore.MethodR\x06method\x12\x17\n" +
 	"\acall_id\x18\a \x01(\x04R\x06callId\x12%\n" +
-	"\x0eaccepts_timing\x18\b \x01(\bR\racceptsTiming*\xbb\x06\n" +
+	"\x0eaccepts_timing\x18\b \x01(\bR\racceptsTiming*\xcd\x06\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -711,7 +714,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\x10CONFIRM_RECOVERY\x10K\x12\x13\n" +
 	"\x0fSET_MAINTENANCE\x10L\x12\x10\n" +
 	"\fFORGET_MOUNT\x10O\x12\x11\n" +
-	"\rUPDATE_BUCKET\x10Z*\xef\x03\n" +
+	"\rUPDATE_BUCKET\x10Z\x12\x10\n" +
+	"\fCANCEL_DRAIN\x10Q*\xef\x03\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\x0e\n" +
 	"\n" +

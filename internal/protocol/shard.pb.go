@@ -1619,8 +1619,11 @@ type FenceDisks struct {
 	RemovedDiskIds  []uint32               `protobuf:"varint,2,rep,packed,name=removed_disk_ids,json=removedDiskIds,proto3" json:"removed_disk_ids,omitempty"`
 	// From Revision1, the shard then also refuses new fragments from a command with a lower placement_epoch.
 	MinPlacementEpoch uint64 `protobuf:"varint,3,opt,name=min_placement_epoch,json=minPlacementEpoch,proto3" json:"min_placement_epoch,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From Revision2: disks whose drain was cancelled. They accept fragments again, unless they are removed
+	// or the command's placement_epoch is below the shard's minimum.
+	UnfencedDiskIds []uint32 `protobuf:"varint,4,rep,packed,name=unfenced_disk_ids,json=unfencedDiskIds,proto3" json:"unfenced_disk_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FenceDisks) Reset() {
@@ -1672,6 +1675,13 @@ func (x *FenceDisks) GetMinPlacementEpoch() uint64 {
 		return x.MinPlacementEpoch
 	}
 	return 0
+}
+
+func (x *FenceDisks) GetUnfencedDiskIds() []uint32 {
+	if x != nil {
+		return x.UnfencedDiskIds
+	}
+	return nil
 }
 
 // AcknowledgeDeletes drops each disk's queued deletes up to and including a sequence number.
@@ -2302,12 +2312,13 @@ const file_shard_proto_rawDesc = "" +
 	"\rread_lease_ms\x18\x03 \x01(\x04R\vreadLeaseMs\x12(\n" +
 	"\x10stage_timeout_ms\x18\x04 \x01(\x04R\x0estageTimeoutMs\x120\n" +
 	"\x14multipart_timeout_ms\x18\x05 \x01(\x04R\x12multipartTimeoutMs\x121\n" +
-	"\x15write_id_retention_ms\x18\x06 \x01(\x04R\x12writeIdRetentionMs\"\x92\x01\n" +
+	"\x15write_id_retention_ms\x18\x06 \x01(\x04R\x12writeIdRetentionMs\"\xbe\x01\n" +
 	"\n" +
 	"FenceDisks\x12*\n" +
 	"\x11draining_disk_ids\x18\x01 \x03(\rR\x0fdrainingDiskIds\x12(\n" +
 	"\x10removed_disk_ids\x18\x02 \x03(\rR\x0eremovedDiskIds\x12.\n" +
-	"\x13min_placement_epoch\x18\x03 \x01(\x04R\x11minPlacementEpoch\"M\n" +
+	"\x13min_placement_epoch\x18\x03 \x01(\x04R\x11minPlacementEpoch\x12*\n" +
+	"\x11unfenced_disk_ids\x18\x04 \x03(\rR\x0funfencedDiskIds\"M\n" +
 	"\x12AcknowledgeDeletes\x12\x19\n" +
 	"\bdisk_ids\x18\x01 \x03(\rR\adiskIds\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\"/\n" +

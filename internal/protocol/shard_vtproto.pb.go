@@ -655,6 +655,11 @@ func (m *FenceDisks) CloneVT() *FenceDisks {
 		copy(tmpContainer, rhs)
 		r.RemovedDiskIds = tmpContainer
 	}
+	if rhs := m.UnfencedDiskIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnfencedDiskIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1915,6 +1920,15 @@ func (this *FenceDisks) EqualVT(that *FenceDisks) bool {
 	}
 	if this.MinPlacementEpoch != that.MinPlacementEpoch {
 		return false
+	}
+	if len(this.UnfencedDiskIds) != len(that.UnfencedDiskIds) {
+		return false
+	}
+	for i, vx := range this.UnfencedDiskIds {
+		vy := that.UnfencedDiskIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3736,19 +3750,14 @@ func (m *FenceDisks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MinPlacementEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinPlacementEpoch))
-		i--
-		dAtA[i] = 0x18
-	}
-	if len(m.RemovedDiskIds) > 0 {
+	if len(m.UnfencedDiskIds) > 0 {
 		var pksize2 int
-		for _, num := range m.RemovedDiskIds {
+		for _, num := range m.UnfencedDiskIds {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.RemovedDiskIds {
+		for _, num := range m.UnfencedDiskIds {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -3759,16 +3768,21 @@ func (m *FenceDisks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x12
+		dAtA[i] = 0x22
 	}
-	if len(m.DrainingDiskIds) > 0 {
+	if m.MinPlacementEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinPlacementEpoch))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.RemovedDiskIds) > 0 {
 		var pksize4 int
-		for _, num := range m.DrainingDiskIds {
+		for _, num := range m.RemovedDiskIds {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num := range m.DrainingDiskIds {
+		for _, num := range m.RemovedDiskIds {
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -3778,6 +3792,26 @@ func (m *FenceDisks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j3++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.DrainingDiskIds) > 0 {
+		var pksize6 int
+		for _, num := range m.DrainingDiskIds {
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize6
+		j5 := i
+		for _, num := range m.DrainingDiskIds {
+			for num >= 1<<7 {
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j5++
+			}
+			dAtA[j5] = uint8(num)
+			j5++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -4957,6 +4991,13 @@ func (m *FenceDisks) SizeVT() (n int) {
 	}
 	if m.MinPlacementEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinPlacementEpoch))
+	}
+	if len(m.UnfencedDiskIds) > 0 {
+		l = 0
+		for _, e := range m.UnfencedDiskIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8840,6 +8881,82 @@ func (m *FenceDisks) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 4:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.UnfencedDiskIds = append(m.UnfencedDiskIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.UnfencedDiskIds) == 0 {
+					m.UnfencedDiskIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.UnfencedDiskIds = append(m.UnfencedDiskIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfencedDiskIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

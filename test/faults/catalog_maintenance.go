@@ -38,7 +38,7 @@ func (f *fault) planMaintenance() {
 func (f *fault) requestMaintenance(selector admin.NodeSelector, duration time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), drainRequestTimeout)
 	defer cancel()
-	_, _ = admin.SetMaintenance(ctx, f.router, selector, duration) // Another fault may stop the control group.
+	_, _ = admin.SetMaintenance(ctx, f.router, selector, duration, true) // Another fault may stop the control group.
 }
 
 // checkSuspendedRepair requires that no node in maintenance has the state that starts a rebuild.

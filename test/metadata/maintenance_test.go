@@ -12,7 +12,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -24,7 +23,8 @@ func configureSpareServers(options *simcluster.Options) {
 }
 
 func (f *fixture) setMaintenance(name string, duration time.Duration) {
-	_, err := admin.SetMaintenance(f.t.Context(), f.router, admin.NodeSelector{Kind: "node", Label: name}, duration)
+	selector := admin.NodeSelector{Kind: "node", Label: name}
+	_, err := admin.SetMaintenance(f.t.Context(), f.router, selector, duration, false)
 	require.NoError(f.t, err)
 }
 
@@ -68,21 +68,15 @@ func TestNothingIsRebuiltUntilMaintenanceExpires(t *testing.T) {
 
 func TestPausedRebalancingMovesNothing(t *testing.T) {
 	runSimulation(t, configureSpareServers, func(t *testing.T, f *fixture) {
-		setPaused := func(isPaused bool) {
-			_, err := admin.UpdateSettings(t.Context(), f.router, func(settings *protocol.Settings) {
-				settings.IsRebalancingPaused = isPaused
-			})
-			require.NoError(t, err)
-		}
 		f.putFullStripes("key-", 40)
-		setPaused(true)
+		f.setRebalancingPaused(true)
 		storage := f.AddNode(config.RoleStorage).Config.Name
 		metadata := f.AddNode(config.RoleMetadata).Config.Name
 		time.Sleep(time.Minute)
 		require.Zero(t, f.readNodeStatus(storage).Disks[0].FragmentCount)
 		require.Zero(t, f.readNodeStatus(metadata).ReplicaCount)
 
-		setPaused(false)
+		f.setRebalancingPaused(false)
 		time.Sleep(time.Minute)
 		require.Positive(t, f.readNodeStatus(storage).Disks[0].FragmentCount)
 		require.Positive(t, f.readNodeStatus(metadata).ReplicaCount)

@@ -55,13 +55,6 @@ func (s *diskSwapper) swapSequentially() {
 	}
 }
 
-func (f *fixture) checkCluster() *admin.CheckResult {
-	f.t.Helper()
-	result, err := admin.CheckCluster(f.t.Context(), f.router, admin.CheckOptions{})
-	require.NoError(f.t, err)
-	return result
-}
-
 func (f *fixture) setRebalancingPaused(isPaused bool) {
 	_, err := admin.UpdateSettings(f.t.Context(), f.router, func(settings *protocol.Settings) {
 		settings.IsRebalancingPaused = isPaused
@@ -78,7 +71,7 @@ func (f *fixture) requireCompleteRepair() {
 	f.setRebalancingPaused(true)
 	defer f.setRebalancingPaused(false)
 	time.Sleep(2 * time.Minute)
-	result := f.checkCluster()
+	result := f.runClusterCheck()
 	require.Zero(f.t, result.DegradedStripeCount)
 	require.Zero(f.t, result.OrphanFragmentCount)
 	status, err := f.GetStatus()
@@ -175,7 +168,7 @@ func TestRemountThatHidesNewerObjectsIsReportedAndReversible(t *testing.T) {
 
 		swapper.swapTogether(swapper.nodes...)
 		time.Sleep(3 * time.Minute)
-		require.EqualValues(t, 5, f.checkCluster().UnreadableObjectCount)
+		require.EqualValues(t, 5, f.runClusterCheck().UnreadableObjectCount)
 		_, err := admin.WaitUntilHealthy(f.newContext(5*time.Second), f.router)
 		require.ErrorContains(t, err, `of node "storage-1" has been replaced, and unreadable stripes may need it`)
 		content := bytes.NewReader(f.contents["before-0"])

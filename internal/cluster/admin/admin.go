@@ -95,18 +95,6 @@ func RevokeKey(ctx context.Context, router *routing.Router, id string) error {
 	return err
 }
 
-// DrainNode irreversibly starts to move a node's fragments or replicas elsewhere. The node leaves the status once it holds nothing.
-func DrainNode(ctx context.Context, router *routing.Router, name string) error {
-	_, err := changeMap(ctx, router, protocol.Method_DRAIN_NODE, &protocol.DrainNodeRequest{Name: name})
-	return err
-}
-
-// DrainDisk is DrainNode for one disk.
-func DrainDisk(ctx context.Context, router *routing.Router, diskID uint32) error {
-	_, err := changeMap(ctx, router, protocol.Method_DRAIN_DISK, &protocol.DrainDiskRequest{DiskId: diskID})
-	return err
-}
-
 // UpdateSettings passes a copy of the present settings to modify, stores the result if it differs, and returns it.
 // If another update comes in between, it calls modify again, which must therefore set only what it means to change.
 func UpdateSettings(

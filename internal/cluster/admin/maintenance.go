@@ -21,15 +21,16 @@ func (s NodeSelector) matchesNode(node *protocol.Node) bool {
 }
 
 // SetMaintenance suspends the rebuilding of the selected nodes' data for duration, or resumes it if that is 0.
-// It returns their names.
+// It returns their names. Unless isForced is set, it refuses nodes without which objects could be unreadable.
 func SetMaintenance(
-	ctx context.Context, router *routing.Router, selector NodeSelector, duration time.Duration,
+	ctx context.Context, router *routing.Router, selector NodeSelector, duration time.Duration, isForced bool,
 ) (names []string, err error) {
 	view, err := router.Refresh(ctx)
 	if err != nil {
 		return nil, err
 	}
 	request := &protocol.SetMaintenanceRequest{KnownEpoch: view.Epoch(), DurationMs: uint64(duration.Milliseconds())}
+	request.IsForced = isForced
 	for _, node := range view.Nodes() {
 		if selector.matchesNode(node) {
 			request.NodeIds = append(request.NodeIds, node.Id)

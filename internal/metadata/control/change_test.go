@@ -42,11 +42,13 @@ func (f *mapFixture) revokeKey(id string) error {
 }
 
 func (f *mapFixture) drainNode(name string) error {
-	return f.commit(func(d *draft) error { return d.drainNode(name) })
+	request := &protocol.DrainNodeRequest{Name: name}
+	return f.commit(func(d *draft) error { return d.drainNode(request, newObservation()) })
 }
 
 func (f *mapFixture) drainDisk(diskID uint32) error {
-	return f.commit(func(d *draft) error { return d.drainDisk(diskID) })
+	request := &protocol.DrainDiskRequest{DiskId: diskID}
+	return f.commit(func(d *draft) error { return d.drainDisk(request, newObservation()) })
 }
 
 func TestDuplicateCreationDoesNotRestoreDeletedBucket(t *testing.T) {
@@ -194,6 +196,7 @@ func TestDrainRespectsRackLimit(t *testing.T) {
 		_, err := d.registerNode(&protocol.RegisterNodeRequest{Node: node, Disks: []*protocol.Disk{newDisk("/a", uint64(index+1))}, StartId: 1})
 		require.NoError(t, err)
 	}
-	require.ErrorContains(t, d.drainNode("storage-3"), "max_fragments_per_rack is 1")
-	require.NoError(t, d.drainNode("storage-0"))
+	err := d.drainNode(&protocol.DrainNodeRequest{Name: "storage-3"}, newObservation())
+	require.ErrorContains(t, err, "max_fragments_per_rack is 1")
+	require.NoError(t, d.drainNode(&protocol.DrainNodeRequest{Name: "storage-0"}, newObservation()))
 }

@@ -6,18 +6,21 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-func (d *draft) drainNode(name string) error {
-	node := d.findNode(name)
+func (d *draft) drainNode(request *protocol.DrainNodeRequest, observed *observation) error {
+	node := d.findNode(request.Name)
 	if node == nil {
-		return protocol.Errorf(protocol.Code_NOT_FOUND, "node %.80q does not exist", name)
+		return protocol.Errorf(protocol.Code_NOT_FOUND, "node %.80q does not exist", request.Name)
 	}
 	if !isInService(node.State) {
 		return nil
 	}
-	var err error
+	err := checkDrainEpoch(node.DrainEpoch, request.KnownEpoch)
+	if err != nil {
+		return err
+	}
 	switch node.Role {
 	case protocol.Role_ROLE_STORAGE:
-		err = d.checkStripeCapacity(func(disk *protocol.Disk) bool { return disk.NodeId == node.Id })
+		err = d.drainDisks(d.listDisks(node.Id), observed, request.IsForced)
 	case protocol.Role_ROLE_METADATA:
 		err = d.checkReplicaCapacity(node)
 	}
@@ -25,48 +28,132 @@ func (d *draft) drainNode(name string) error {
 		return err
 	}
 	node.State = stateDraining
-	for _, disk := range d.listDisks(node.Id) {
-		if isInService(disk.State) {
-			disk.State = stateDraining
-		}
-	}
+	node.DrainEpoch = d.getDrainEpoch()
 	return nil
 }
 
-func (d *draft) drainDisk(diskID uint32) error {
-	disk := getRecord(d.Disks, diskID)
+func (d *draft) drainDisk(request *protocol.DrainDiskRequest, observed *observation) error {
+	disk := getRecord(d.Disks, request.DiskId)
 	if disk == nil {
-		return protocol.Errorf(protocol.Code_NOT_FOUND, "disk %d does not exist", diskID)
+		return protocol.Errorf(protocol.Code_NOT_FOUND, "disk %d does not exist", request.DiskId)
 	}
 	if !isInService(disk.State) {
 		return nil
 	}
-	if err := d.checkStripeCapacity(func(other *protocol.Disk) bool { return other == disk }); err != nil {
+	err := checkDrainEpoch(disk.DrainEpoch, request.KnownEpoch)
+	if err != nil {
 		return err
 	}
-	disk.State = stateDraining
+	err = d.drainDisks([]*protocol.Disk{disk}, observed, request.IsForced)
+	if err != nil {
+		return err
+	}
 	disk.IsReplaced = false
 	return nil
 }
 
-// checkStripeCapacity checks that a stripe can still be placed without the disks that match isDrained.
-func (d *draft) checkStripeCapacity(isDrained func(*protocol.Disk) bool) error {
-	isCounted := map[string]bool{}
-	rackCounts := map[string]uint32{}
-	var machineCount uint32
-	for _, disk := range d.Disks {
-		node := getRecord(d.Nodes, disk.NodeId)
-		isRackFull := d.Settings.MaxFragmentsPerRack > 0 && rackCounts[node.Rack] == d.Settings.MaxFragmentsPerRack
-		if disk.State == stateActive && !isDrained(disk) && !isCounted[node.Machine] && !isRackFull {
-			isCounted[node.Machine] = true
-			rackCounts[node.Rack]++
-			machineCount++
+// drainDisks starts to drain those of disks that are in service, if the other disks can take their fragments.
+func (d *draft) drainDisks(disks []*protocol.Disk, observed *observation, isForced bool) error {
+	remaining := slices.DeleteFunc(slices.Clone(d.Disks), func(disk *protocol.Disk) bool {
+		return (disk.State != stateActive) || slices.Contains(disks, disk)
+	})
+	err := d.checkFailureDomains(remaining)
+	// The fragments of a lost disk need new locations whether or not it is drained.
+	hasActiveDisk := slices.ContainsFunc(disks, func(disk *protocol.Disk) bool { return disk.State == stateActive })
+	if (err == nil) && hasActiveDisk && !isForced {
+		err = d.checkFreeSpace(remaining, observed)
+	}
+	if err != nil {
+		return err
+	}
+	for _, disk := range disks {
+		if isInService(disk.State) {
+			d.setDrainState(disk, stateDraining)
 		}
 	}
-	if k, m := d.Settings.DataFragmentCount, d.Settings.ParityFragmentCount; machineCount < k+m {
+	return nil
+}
+
+// cancelDrain returns a draining disk or node to service. The planner marks it lost again if it is silent.
+func (d *draft) cancelDrain(request *protocol.CancelDrainRequest) error {
+	if d.Settings.Revision < protocol.Revision2 {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-			"the drain would leave %d usable storage machines (max_fragments_per_rack is %d), but %d+%d coding requires %d; add a storage server first",
-			machineCount, d.Settings.MaxFragmentsPerRack, k, m, k+m)
+			"cancelling a drain requires v0.3.0 on every metadata server")
+	}
+	if request.DiskId == 0 {
+		return d.cancelNodeDrain(request)
+	}
+	disk := getRecord(d.Disks, request.DiskId)
+	if disk == nil {
+		return protocol.Errorf(protocol.Code_NOT_FOUND, "disk %d does not exist", request.DiskId)
+	}
+	node := getRecord(d.Nodes, disk.NodeId)
+	switch {
+	case isInService(disk.State):
+		return nil
+	case disk.IsReplaced:
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"disk %d has been replaced; to use it again, mount it", disk.Id)
+	case disk.State == stateRemoved:
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"the drain of disk %d has finished; to add the disk again, empty its directory", disk.Id)
+	case node.State == stateDraining:
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"disk %d is draining with its node %q; cancel the drain of the node", disk.Id, node.Name)
+	}
+	err := checkDrainEpoch(disk.DrainEpoch, request.KnownEpoch)
+	if err == nil {
+		d.setDrainState(disk, stateActive)
+	}
+	return err
+}
+
+// cancelNodeDrain leaves the disks draining that were so before their node.
+func (d *draft) cancelNodeDrain(request *protocol.CancelDrainRequest) error {
+	node := d.findNode(request.NodeName)
+	switch {
+	case node == nil:
+		return protocol.Errorf(protocol.Code_NOT_FOUND, "node %.80q does not exist", request.NodeName)
+	case isInService(node.State):
+		return nil
+	case node.State == stateRemoved:
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "the drain of node %q has finished; "+
+			"to add the machine again, empty its directories and give it a new name", node.Name)
+	}
+	err := checkDrainEpoch(node.DrainEpoch, request.KnownEpoch)
+	if err != nil {
+		return err
+	}
+	for _, disk := range d.listDisks(node.Id) {
+		hasOwnDrain := disk.IsReplaced || ((disk.DrainEpoch != 0) && (disk.DrainEpoch < node.DrainEpoch))
+		if (disk.State == stateDraining) && !hasOwnDrain {
+			d.setDrainState(disk, stateActive)
+		}
+	}
+	node.State = stateActive
+	node.DrainEpoch = d.getDrainEpoch()
+	return nil
+}
+
+// setDrainState starts or cancels the drain of a disk.
+func (d *draft) setDrainState(disk *protocol.Disk, state protocol.State) {
+	disk.State = state
+	disk.DrainEpoch = d.getDrainEpoch()
+}
+
+// getDrainEpoch returns 0 before Revision2, when a shard's leader may report no count_epoch.
+func (d *draft) getDrainEpoch() uint64 {
+	if d.Settings.Revision < protocol.Revision2 {
+		return 0
+	}
+	return d.Epoch
+}
+
+// checkDrainEpoch keeps a delayed request from undoing a later one. knownEpoch is 0 in a request from v0.2.0.
+func checkDrainEpoch(drainEpoch, knownEpoch uint64) error {
+	if (knownEpoch != 0) && (drainEpoch > knownEpoch) {
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"another request started or cancelled this drain meanwhile")
 	}
 	return nil
 }
@@ -89,8 +176,12 @@ func (d *draft) checkReplicaCapacity(drained *protocol.Node) error {
 func (d *draft) finishDrains(reports map[uint32]*protocol.GroupReport) {
 	drainedShardCounts := map[uint32]uint32{}
 	for shardID := range d.Settings.ShardCount {
-		for _, diskID := range slices.Compact(slices.Sorted(slices.Values(reports[shardID].GetRepair().GetDrainedDiskIds()))) {
-			drainedShardCounts[diskID]++
+		report := reports[shardID].GetRepair()
+		for _, diskID := range slices.Compact(slices.Sorted(slices.Values(report.GetDrainedDiskIds()))) {
+			// An older count belongs to a cancelled drain, after which the disk may have received fragments.
+			if report.CountEpoch >= getRecord(d.Disks, diskID).GetDrainEpoch() {
+				drainedShardCounts[diskID]++
+			}
 		}
 	}
 	for _, disk := range d.Disks {

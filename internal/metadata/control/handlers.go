@@ -31,14 +31,20 @@ func (s *Service) registerHandlers() {
 	handleChange(s, protocol.Method_REVOKE_KEY, rpc.AccessAdmin, func(d *draft, request *protocol.RevokeKeyRequest) error {
 		return d.revokeKey(request.Id)
 	})
+	collectReports := func(d *draft) *observation { return s.observer.collectReports(clustermap.New(d.base)) }
 	handleChange(s, protocol.Method_DRAIN_NODE, rpc.AccessAdmin, func(d *draft, request *protocol.DrainNodeRequest) error {
-		return d.drainNode(request.Name)
+		return d.drainNode(request, collectReports(d))
 	})
 	handleChange(s, protocol.Method_DRAIN_DISK, rpc.AccessAdmin, func(d *draft, request *protocol.DrainDiskRequest) error {
-		return d.drainDisk(request.DiskId)
+		return d.drainDisk(request, collectReports(d))
 	})
+	handleChange(s, protocol.Method_CANCEL_DRAIN, rpc.AccessAdmin, (*draft).cancelDrain)
 	handleChange(s, protocol.Method_CONFIRM_RECOVERY, rpc.AccessAdmin, (*draft).confirmRecovery)
 	setMaintenance := func(d *draft, request *protocol.SetMaintenanceRequest) error {
+		err := d.checkAvailabilityDuring(request, collectReports(d))
+		if err != nil {
+			return err
+		}
 		return d.setMaintenance(request, s.options.WallClock())
 	}
 	handleChange(s, protocol.Method_SET_MAINTENANCE, rpc.AccessAdmin, setMaintenance)

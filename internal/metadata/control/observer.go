@@ -115,6 +115,20 @@ func (o *observer) observe(view *clustermap.View, term uint64) *observation {
 	return observed
 }
 
+// collectReports returns an observation with only the fresh heartbeats and their reports. It changes no timer.
+func (o *observer) collectReports(view *clustermap.View) *observation {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	observed := newObservation()
+	for nodeID, record := range o.nodes {
+		if time.Since(record.heardAt) < reportLifetime {
+			observed.nodes[nodeID] = nodeObservation{heartbeat: record.heartbeat}
+		}
+	}
+	observed.indexReports(view)
+	return observed
+}
+
 func newObservation() *observation {
 	return &observation{nodes: map[uint32]nodeObservation{}, diskOutages: map[uint32]time.Duration{}}
 }

@@ -132,7 +132,8 @@ func TestDiskIsRemovedOnlyWhenEveryShardReportsItDrained(t *testing.T) {
 	planWithReports := func(groupIDs ...uint32) {
 		heartbeat, observed := new(protocol.HeartbeatRequest), newObservation()
 		for _, groupID := range groupIDs {
-			heartbeat.Groups = append(heartbeat.Groups, &protocol.GroupReport{GroupId: groupID, Repair: &protocol.RepairReport{DrainedDiskIds: []uint32{1, 1, 2}}})
+			repair := &protocol.RepairReport{DrainedDiskIds: []uint32{1, 1, 2}, CountEpoch: f.Epoch()}
+			heartbeat.Groups = append(heartbeat.Groups, &protocol.GroupReport{GroupId: groupID, Repair: repair})
 		}
 		observed.nodes[1] = nodeObservation{heartbeat: heartbeat}
 		f.plan(observed)

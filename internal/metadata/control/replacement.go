@@ -21,7 +21,7 @@ func (d *draft) drainReplacedDisks(observed *observation, lostTimeout time.Durat
 	}
 	for _, disk := range d.Disks {
 		if isDue(disk) {
-			disk.State = stateDraining
+			d.setDrainState(disk, stateDraining)
 		}
 	}
 }

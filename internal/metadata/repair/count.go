@@ -83,6 +83,7 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 		report.DegradedStripeCount = summary.degradedCount
 		report.UnreadableStripeCount = summary.unreadableCount
 		report.DrainedDiskIds = drainedDiskIDs
+		report.CountEpoch = topology.view.Epoch()
 		report.IsCountIncomplete = l.isCountStale || summary.hasUnansweredDisk
 		report.UnreachableDisksHash = topology.view.HashUnreachableDisks()
 		if !summary.hasExcessFragment {
@@ -100,7 +101,7 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 	return max(delay, idleTimePerScan*summary.readTime), nil
 }
 
-// fenceDisks records the map's draining and removed disks in the shard, and returns
+// fenceDisks records the map's draining and removed disks and its cancelled drains in the shard, and returns
 // the draining ones. No commit can name them afterwards, so a later scan misses none of their fragments.
 func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDiskIDs []uint32, _ error) {
 	fence, fencedDisks := &protocol.FenceDisks{}, l.machine.GetStats().FencedDisks
@@ -113,6 +114,9 @@ func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDi
 			}
 		case state == protocol.State_STATE_REMOVED && fencedDisks[disk.Id] < state:
 			fence.RemovedDiskIds = append(fence.RemovedDiskIds, disk.Id)
+		case (state < protocol.State_STATE_DRAINING) && (disk.DrainEpoch != 0):
+			// The fence of an interrupted count may be in the log and not yet in fencedDisks.
+			fence.UnfencedDiskIds = append(fence.UnfencedDiskIds, disk.Id)
 		}
 	}
 	// A command that passed its check under an earlier map either precedes the scan or is refused.
@@ -121,6 +125,7 @@ func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDi
 		return drainingDiskIDs, nil
 	}
 	command := &protocol.Command{Operation: &protocol.Command_FenceDisks{FenceDisks: fence}}
+	command.PlacementEpoch = topology.view.Epoch()
 	return drainingDiskIDs, l.proposeCommand(ctx, command)
 }
 

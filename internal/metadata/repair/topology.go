@@ -40,7 +40,7 @@ type topology struct {
 	relabeledDisks diskSet
 	// relabelEpoch is the latest change of a failure domain that stripes may not yet obey, or 0.
 	relabelEpoch uint64
-	// minPlacementEpoch is the latest change of a label or replacement of a disk that a count must account for, or 0.
+	// minPlacementEpoch is the latest change of a label, replacement or drain that a count must account for, or 0.
 	minPlacementEpoch   uint64
 	metadataServerCount int
 	rebuildWeight       int64
@@ -59,6 +59,9 @@ func newTopology(view *clustermap.View) *topology {
 		t.hasReturnedDisk = t.hasReturnedDisk || disk.IsReturned
 		if disk.IsReplaced && state == protocol.State_STATE_LOST {
 			t.minPlacementEpoch = max(t.minPlacementEpoch, disk.Epoch)
+		}
+		if state == protocol.State_STATE_DRAINING {
+			t.minPlacementEpoch = max(t.minPlacementEpoch, disk.DrainEpoch)
 		}
 		t.hasUnhealthyDisk = t.hasUnhealthyDisk || (health != diskHealth{} && state != protocol.State_STATE_REMOVED)
 	}

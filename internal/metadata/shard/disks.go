@@ -118,6 +118,21 @@ func (t *transaction) applyFenceDisks(fence *protocol.FenceDisks) {
 		t.dropDeletes(diskID, math.MaxUint64)
 	}
 	t.dropAudits(fence.RemovedDiskIds)
+	t.unfenceDisks(fence.UnfencedDiskIds)
+}
+
+// unfenceDisks ignores a command from an outdated map, in which a disk that is draining again may be in service.
+// The fence of that later drain has raised MinPlacementEpoch to its epoch. FencedDisks must be a private copy.
+func (t *transaction) unfenceDisks(diskIDs []uint32) {
+	if (t.getRevision() < protocol.Revision2) || (t.command.PlacementEpoch < t.state.MinPlacementEpoch) {
+		return
+	}
+	for _, diskID := range diskIDs {
+		if t.stats.FencedDisks[diskID] == protocol.State_STATE_DRAINING {
+			delete(t.stats.FencedDisks, diskID)
+			t.deleteRow(t.makeKey(tableFencedDisks).addUint32(diskID))
+		}
+	}
 }
 
 // ReadDeleteQueue returns the concatenated IDs of a disk's oldest dead
