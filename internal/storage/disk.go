@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -91,12 +92,17 @@ func (d *disk) runUntilFailure(ctx context.Context) (failure, closeErr error) {
 	running.Go(func() { newCollector(d, d.store).run(workCtx) })
 	running.Go(func() { newScrubber(d, d.store).run(workCtx) })
 	running.Go(func() { d.runProbes(workCtx) })
-	running.Go(func() { d.removeObsoleteIndexes(workCtx) })
+	running.Go(func() { d.runIndexCleanup(workCtx) })
 	select {
 	case <-ctx.Done():
 	case <-d.store.Done():
 		failure = d.store.Err()
+		d.readableStoreID.Store(d.store.ID())
 	case failure = <-d.refusals:
+	}
+	d.reindexedDiskID.Store(0)
+	if errors.Is(failure, segment.ErrIndexDeviceFailed) {
+		d.reindexedDiskID.Store(d.registration.Load().GetId())
 	}
 	d.setClosedReason(cmp.Or(failure, errStopping))
 	cancel()
@@ -116,6 +122,7 @@ func (d *disk) runProbes(ctx context.Context) {
 			d.refuse(errDrained)
 		}
 		d.measuredStats.Store(new(d.store.GetStats()))
+		d.store.StartIndexMove()
 		syncCount := d.monitor.GetSyncCount()
 		if (syncCount == previousSyncCount) && !d.monitor.HasPendingWrite() {
 			d.store.ProbeDevice()

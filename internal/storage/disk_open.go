@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/storage/segment"
@@ -34,6 +35,8 @@ type directoryState struct {
 	// missingMountPoint is where the map expects a file system that is absent, or "".
 	missingMountPoint string
 	isDrained         bool
+	// originalPath is the disk of which the directory is a copy, or "".
+	originalPath string
 }
 
 func (s *diskSlot) readMountPoint() string {
@@ -54,9 +57,11 @@ func (s *diskSlot) inspectDirectory() directoryState {
 	state.missingMountPoint = s.findNodeRecord(view, func(record *protocol.Disk) bool {
 		return (record.Path == s.config.Path) && clustermap.IsMountMissing(record.MountPoint, state.mountPoint)
 	}).GetMountPoint()
-	state.isDrained = isDrained(s.findNodeRecord(view, func(record *protocol.Disk) bool {
+	record := s.findNodeRecord(view, func(record *protocol.Disk) bool {
 		return (state.storeID != 0) && (record.StoreId == state.storeID)
-	}))
+	})
+	state.isDrained = isDrained(record)
+	state.originalPath = s.findOriginalPath(record)
 	return state
 }
 
@@ -75,6 +80,7 @@ func (s *diskSlot) superviseDisks(ctx context.Context) error {
 			d, failure = s.openDisk(ctx, state)
 		}
 		if failure != nil {
+			s.reindexedDiskID.Store(0)
 			s.setClosedReason(failure)
 		}
 		endFirstAttempt()
@@ -95,6 +101,13 @@ func (s *diskSlot) superviseDisks(ctx context.Context) error {
 				reopenDelay = minReopenDelay
 			}
 			delay = reopenDelay
+			// These failures are no sign of a dying device, so the first one has no delay.
+			if errors.Is(failure, segment.ErrIndexCorrupt) || segment.IsFileLost(failure) {
+				delay -= minReopenDelay
+			}
+			if delay > 0 {
+				s.reindexedDiskID.Store(0)
+			}
 			reopenDelay = min(2*reopenDelay, maxReopenDelay)
 		}
 		if (ctx.Err() == nil) && (failure.Error() != loggedReason) {
@@ -128,24 +141,17 @@ func (s *diskSlot) openDisk(ctx context.Context, state directoryState) (*disk, e
 	s.latestMountPoint.Store(&state.mountPoint)
 	err := s.checkDirectory(state)
 	if err != nil {
+		s.readableStoreID.Store(0)
 		return nil, err
 	}
 	s.detectClass()
-	indexParent, offlineIndexParents := s.chooseIndexParent(ctx)
-	// Flash that is only closing with the server must not cost an index.
-	if ctx.Err() != nil {
-		return nil, errStopping
+	s.waitForFlash(ctx)
+	store, err := s.openStore(ctx, false)
+	if (err == nil) || filesystem.IsLocked(err) {
+		s.readableStoreID.Store(0)
+	} else {
+		s.readableStoreID.Store(state.storeID)
 	}
-	store, err := segment.Open(segment.Options{
-		FS: s.fileSystem, Directory: s.config.Path, ClusterID: s.options.ClusterID, Logger: s.options.Logger,
-		Background: s.getBackgroundLimiter(), IndexParent: indexParent, OfflineIndexParents: offlineIndexParents,
-		OnRebuildProgress: func(doneCount, segmentCount int) error {
-			s.closedReason.Store(new(fmt.Errorf("%w: the index is rebuilt from %d of %d segments",
-				errOpening, doneCount, segmentCount)))
-			return ctx.Err()
-		},
-		Observer: s.latencies,
-	})
 	if err != nil {
 		return nil, err
 	}
@@ -162,6 +168,46 @@ func (s *diskSlot) openDisk(ctx context.Context, state directoryState) (*disk, e
 	return d, nil
 }
 
+// openStore serves reads from the store while it rebuilds its index.
+func (s *diskSlot) openStore(ctx context.Context, isReadOnly bool) (*segment.Store, error) {
+	if ctx.Err() != nil {
+		return nil, errStopping
+	}
+	// A directory that does not exist yet has no capacity.
+	usage, _ := s.fileSystem.GetDiskUsage(s.config.Path)
+	defer s.rebuilding.Store(nil)
+	return segment.Open(segment.Options{
+		FS: s.fileSystem, Directory: s.config.Path, ClusterID: s.options.ClusterID, Logger: s.options.Logger,
+		IsReadOnly: isReadOnly, Background: s.getBackgroundLimiter(), Observer: s.latencies,
+		ListIndexParents: func() []segment.IndexParent { return s.listIndexParents(usage.TotalBytes) },
+		OnRebuildProgress: func(store *segment.Store, doneCount, segmentCount int) error {
+			s.rebuilding.Store(newDisk(s, store, ""))
+			if !isReadOnly {
+				s.readableStoreID.Store(0)
+				s.closedReason.Store(new(fmt.Errorf("%w: the index is rebuilt from %d of %d segments",
+					errOpening, doneCount, segmentCount)))
+			}
+			return ctx.Err()
+		},
+	})
+}
+
+// findOriginalPath returns the other configured path at which the map lists a store, if the store is still there.
+func (s *diskSlot) findOriginalPath(record *protocol.Disk) string {
+	for _, slot := range s.server.listStartedSlots() {
+		if (slot.config.Path == s.config.Path) || (slot.config.Path != record.GetPath()) {
+			continue
+		}
+		storeID, _ := runAtGate(&slot.readGate, func() (uint64, error) {
+			return segment.ReadStoreID(slot.fileSystem, record.Path)
+		})
+		if storeID == record.StoreId {
+			return record.Path
+		}
+	}
+	return ""
+}
+
 // checkDirectory returns why the directory must not be opened or formatted, or nil.
 func (s *diskSlot) checkDirectory(state directoryState) error {
 	switch {
@@ -171,6 +217,9 @@ func (s *diskSlot) checkDirectory(state directoryState) error {
 			errNotMounted, state.mountPoint, mount)
 	case state.isDrained:
 		return errDrained
+	case state.originalPath != "":
+		return fmt.Errorf("disks %s and %s have the same store ID, so one is a copy of the other; the first is used",
+			state.originalPath, s.config.Path)
 	case s.config.IsMounted:
 		_, err := s.fileSystem.Stat(s.config.Path)
 		if err != nil {

@@ -180,3 +180,18 @@ func TestCollectorIgnoresVerdictsForPreviousDiskID(t *testing.T) {
 		n.requirePresent(committed)
 	})
 }
+
+func TestCopyOfADiskDoesNotStopItsServer(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		n := c.startNode("storage", 1)
+		_, err := vfs.Clone(n.memory, n.memory, "/disk-1", "/copy")
+		require.NoError(t, err)
+		stored := n.write(1, 0, 100)
+		time.Sleep(time.Minute)
+		n.stop()
+		n.disks = append([]DiskConfig{{Path: "/copy"}}, n.disks...)
+		require.NoError(t, n.start())
+		n.requirePresent(stored)
+		c.requireOffline(0, "one is a copy of the other")
+	})
+}

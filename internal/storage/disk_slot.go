@@ -60,6 +60,14 @@ type diskSlot struct {
 	// latestMountPoint is that of the path at the latest attempt to open it, or "" if it is unknown.
 	latestMountPoint atomic.Pointer[string]
 
+	// See read_only.go for these.
+	rebuilding       atomic.Pointer[disk]
+	readableStoreID  atomic.Uint64
+	readOnlyRequests chan chan *disk
+	// reindexedDiskID is the disk whose store is being reopened because the flash with its index has failed, or 0.
+	// It is reported as online, since its fragments are intact and must not be rebuilt elsewhere.
+	reindexedDiskID atomic.Uint32
+
 	// fileSystem reports to monitor, from which runWatchdog sets the gates.
 	fileSystem          filesystem.FS
 	monitor             filesystem.Monitor
@@ -84,6 +92,7 @@ func newDiskSlot(server *Server, config DiskConfig) *diskSlot {
 	options := &server.options
 	s := &diskSlot{server: server, options: options, logger: options.Logger.With("disk", config.Path), config: config}
 	s.firstAttemptDone = make(chan struct{})
+	s.readOnlyRequests = make(chan chan *disk)
 	s.closedReason.Store(&errOpening)
 	s.latestMountPoint.Store(new(""))
 	s.fileSystem = s.monitor.Wrap(options.FS)

@@ -99,7 +99,7 @@ func (s *Server) readFragment(call *rpc.Call, request *protocol.ReadFragmentRequ
 	}
 	d, err := s.findDisk(s.options.Router.View(), request.DiskId)
 	if err != nil {
-		call.Fail(err)
+		go s.readFromOfflineDisk(call, key, response)
 		return
 	}
 	if request.HasAlternative {
@@ -122,6 +122,15 @@ func (s *Server) readFragment(call *rpc.Call, request *protocol.ReadFragmentRequ
 		}
 	}
 	d.startDeviceRead(call, key, response)
+}
+
+func (s *Server) readFromOfflineDisk(call *rpc.Call, key readKey, response *protocol.ReadFragmentResponse) {
+	d, err := s.findReadableDisk(call.Context(), key.diskID)
+	if err != nil {
+		call.Fail(err)
+		return
+	}
+	d.readFromDevice(call, key, response, nil)
 }
 
 // readFromDevice takes a nil limiter for a foreground read.

@@ -1,14 +1,17 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/storage/segment"
 )
@@ -19,63 +22,83 @@ const (
 	// A flash disk takes indexes if a hard disk is at most maxCapacityRatio times as large. The indexes
 	// of twelve full hard disks with fragments of 375 KB then use half of it.
 	maxCapacityRatio = 256
-	// A hard disk waits this long for flash to open, since the alternative may be a rebuild of its index.
-	flashOpenTimeout = 2 * time.Minute
+	// A hard disk waits this long for flash to open, because an index is rebuilt faster there.
+	flashOpenTimeout     = 5 * time.Second
+	indexCleanupInterval = 10 * time.Second
 )
 
-// chooseIndexParent returns the directory on flash for the index of a hard disk, or "",
-// and the directories on the flash disks that are offline.
-func (s *diskSlot) chooseIndexParent(ctx context.Context) (parent string, offlineParents []string) {
+func (s *diskSlot) waitForFlash(ctx context.Context) {
 	if !s.isHardDisk() {
-		return "", nil
-	}
-	// A directory that does not exist yet has no capacity.
-	usage, _ := s.fileSystem.GetDiskUsage(s.config.Path)
-	// SetDisks starts a slot before it stores the list.
-	s.server.mutex.Lock()
-	slots := s.server.getSlots()
-	s.server.mutex.Unlock()
-	var parents []string
-	for _, slot := range slots {
-		if slot.readClass() != protocol.DiskClass_DISK_CLASS_FLASH {
-			continue
-		}
-		_ = async.WaitForSignal(ctx, slot.firstAttemptDone, flashOpenTimeout)
-		flash, err := slot.getUsableDisk()
-		// The indexes on a drained disk can still be copied.
-		if errors.Is(err, errDrained) {
-			continue
-		}
-		if err != nil {
-			offlineParents = append(offlineParents, slot.getIndexParent())
-			continue
-		}
-		isDraining := flash.findRecord(s.options.Router.View()).GetState() == protocol.State_STATE_DRAINING
-		if !isDraining && (slot.getStats().CapacityBytes >= usage.TotalBytes/maxCapacityRatio) {
-			parents = append(parents, slot.getIndexParent())
-		}
-	}
-	if len(parents) == 0 {
-		return "", offlineParents
-	}
-	return parents[xxh3.HashString(s.config.Path)%uint64(len(parents))], offlineParents
-}
-
-func (s *diskSlot) getIndexParent() string { return filepath.Join(s.config.Path, indexesDirectory) }
-
-// removeObsoleteIndexes removes from a flash disk the indexes of the node's removed disks.
-func (d *disk) removeObsoleteIndexes(ctx context.Context) {
-	view, own := d.waitForRecord(ctx)
-	if own == nil {
 		return
 	}
-	for _, record := range view.Disks() {
-		if record.NodeId != own.NodeId || record.State != protocol.State_STATE_REMOVED {
-			continue
-		}
-		err := segment.RemoveExternalIndex(d.options.FS, d.getIndexParent(), record.StoreId)
-		if err != nil {
-			d.logger.Warn("cannot remove the index of a removed disk", "disk_id", record.Id, "error", err)
+	deadline := time.Now().Add(flashOpenTimeout)
+	for _, slot := range s.server.listStartedSlots() {
+		if slot.readClass() == protocol.DiskClass_DISK_CLASS_FLASH {
+			_ = async.WaitForSignal(ctx, slot.firstAttemptDone, time.Until(deadline))
 		}
 	}
+}
+
+// listIndexParents returns the other disks of a hard disk's server, in an order that spreads the indexes.
+// It makes no system call.
+func (s *diskSlot) listIndexParents(capacityBytes uint64) []segment.IndexParent {
+	if !s.isHardDisk() {
+		return nil
+	}
+	var parents []segment.IndexParent
+	for _, slot := range s.server.getSlots() {
+		if slot.isHardDisk() {
+			continue
+		}
+		parent := slot.getIndexParent()
+		flash, err := slot.getUsableDisk()
+		switch {
+		case errors.Is(err, errOpening) || errors.Is(err, errStopping):
+		case (err != nil) || (slot.getClass() != protocol.DiskClass_DISK_CLASS_FLASH) || flash.isDraining():
+			parent.MustEvacuate = true
+		case flash.measuredStats.Load().CapacityBytes >= capacityBytes/maxCapacityRatio:
+			parent.FreeBytes = flash.measuredStats.Load().FreeBytes
+		}
+		parents = append(parents, parent)
+	}
+	slices.SortFunc(parents, func(a, b segment.IndexParent) int {
+		return cmp.Compare(xxh3.HashString(s.config.Path+a.Directory), xxh3.HashString(s.config.Path+b.Directory))
+	})
+	return parents
+}
+
+func (d *disk) isDraining() bool {
+	return d.findRecord(d.options.Router.View()).GetState() == protocol.State_STATE_DRAINING
+}
+
+// getIndexParent uses the slot's own file system, so that a hung call counts against the disk that holds the index.
+func (s *diskSlot) getIndexParent() segment.IndexParent {
+	return segment.IndexParent{FS: s.fileSystem, Directory: filepath.Join(s.config.Path, indexesDirectory)}
+}
+
+// runIndexCleanup removes the indexes on the disk that no store will use again, until ctx ends.
+func (d *disk) runIndexCleanup(ctx context.Context) {
+	for {
+		view, record := d.waitForRecord(ctx)
+		if record == nil {
+			return
+		}
+		err := segment.RemoveAbandonedIndexes(d.getIndexParent(), func(storeID uint64) bool {
+			return d.isIndexAbandoned(view, storeID)
+		})
+		if err != nil {
+			d.logger.Warn("cannot remove an abandoned index", "error", err)
+		}
+		_ = async.Sleep(ctx, indexCleanupInterval)
+	}
+}
+
+// isIndexAbandoned keeps the index of a disk that is only offline, since its return would otherwise need a rebuild.
+func (d *disk) isIndexAbandoned(view *clustermap.View, storeID uint64) bool {
+	owner := d.server.findOpenStore(storeID)
+	if owner != nil {
+		return owner.store.GetIndexParent() != d.getIndexParent().Directory
+	}
+	record := d.findNodeRecord(view, func(record *protocol.Disk) bool { return record.StoreId == storeID })
+	return (record == nil) || (record.State == protocol.State_STATE_REMOVED) || record.IsReplaced
 }

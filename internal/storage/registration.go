@@ -55,7 +55,7 @@ func (r *registrar) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		listing := r.server.listSlotStates()
 		epoch, err := r.registerSlots(ctx, listing)
-		if (protocol.GetCode(err) == protocol.Code_PRECONDITION_FAILED) && (r.listing != nil) {
+		if protocol.GetCode(err) == protocol.Code_PRECONDITION_FAILED {
 			epoch, err = r.registerSeparately(ctx, listing)
 		}
 		r.server.isRefused.Store(err != nil)
@@ -121,6 +121,7 @@ func (r *registrar) registerSlots(ctx context.Context, listing []listedSlot) (ep
 				errNotMounted, listed.mountPoint))
 		default:
 			listed.disk.registration.Store(record)
+			listed.slot.reindexedDiskID.Store(0)
 		}
 	}
 	r.listing = listing
@@ -185,6 +186,9 @@ func (s *Server) fillHeartbeat(heartbeat *protocol.HeartbeatRequest) {
 			// The registration makes the shards audit a reopened store, which may have been rolled back.
 			report.DiskId = d.registration.Load().GetId()
 			err = errUnregistered
+		}
+		if (report.DiskId == 0) && (slot.writeGate.getError() == nil) {
+			report.DiskId = slot.reindexedDiskID.Load()
 		}
 		if report.DiskId == 0 {
 			slot.markReportOffline(report, err)

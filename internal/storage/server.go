@@ -74,7 +74,8 @@ type Server struct {
 }
 
 // Start serves each disk once it is open. Opening and registration continue in the background until ctx ends.
-// Start fails if two disks hold one store, or if every disk is mounted and promptly fails to open.
+// Start fails if two disks hold one store and the cached map does not say which is the original, or if every disk is
+// mounted, promptly fails to open and holds no readable store.
 func Start(ctx context.Context, options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.WallClock == nil {
@@ -105,7 +106,7 @@ func (s *Server) waitForFirstAttempts() error {
 		_ = async.WaitForSignal(s.ctx, slot.firstAttemptDone, maxStartDelay-time.Since(s.startTime))
 		reason := slot.closedReason.Load()
 		switch {
-		case reason == nil:
+		case (reason == nil) || slot.hasReadableStore(s.ctx):
 		case errors.Is(*reason, errCopiedStore):
 			return *reason
 		case !errors.Is(*reason, errOpening) && !errors.Is(*reason, errNotMounted) && !errors.Is(*reason, errDrained):
@@ -119,6 +120,13 @@ func (s *Server) waitForFirstAttempts() error {
 }
 
 func (s *Server) getSlots() []*diskSlot { return *s.slots.Load() }
+
+// listStartedSlots is getSlots for a slot's own goroutine, which SetDisks starts before it stores the list.
+func (s *Server) listStartedSlots() []*diskSlot {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getSlots()
+}
 
 // SetDisks replaces the server's directories. It does not wait for any of them to open or close,
 // and does not interrupt those whose configuration is unchanged.
@@ -163,7 +171,13 @@ func (s *Server) startSlot(config DiskConfig) *diskSlot {
 	slot.metrics = slot.newMetrics()
 	s.options.Registerer.MustRegister(slot.metrics)
 	stopped := make(chan error, 1)
-	go func() { stopped <- slot.superviseDisks(ctx) }()
+	go func() {
+		var serving sync.WaitGroup
+		serving.Go(func() { slot.serveReadOnlyDisks(ctx) })
+		err := slot.superviseDisks(ctx)
+		serving.Wait()
+		stopped <- err
+	}()
 	s.running.Go(func() {
 		err := slot.runWatchdog(ctx, stopped)
 		s.mutex.Lock()

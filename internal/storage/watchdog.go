@@ -159,16 +159,20 @@ func handleOnDisk[Request any, Pointer interface {
 	handle func(context.Context, *rpc.Call, *disk, *Request) (rpc.Message, error),
 ) {
 	rpc.HandleAsync[Request, Pointer](s.options.Server, method, access, func(call *rpc.Call, request *Request) {
-		d, err := s.findDisk(s.options.Router.View(), Pointer(request).GetDiskId())
-		if err != nil {
-			call.Fail(err)
-			return
-		}
-		claimAnswer := d.writeGate.admitCall(call)
-		if claimAnswer == nil {
-			return
-		}
 		go func() {
+			diskID := Pointer(request).GetDiskId()
+			d, err := s.findDisk(s.options.Router.View(), diskID)
+			if (err != nil) && (method == protocol.Method_CHECK_FRAGMENTS) {
+				d, err = s.findReadableDisk(call.Context(), diskID)
+			}
+			if err != nil {
+				call.Fail(err)
+				return
+			}
+			claimAnswer := d.writeGate.admitCall(call)
+			if claimAnswer == nil {
+				return
+			}
 			ctx, cancel := context.WithCancel(call.Context())
 			defer cancel()
 			stopCancellation := context.AfterFunc(d.writeGate.getContext(), cancel)

@@ -38,7 +38,7 @@ func newSimulatedMachine() *simulatedMachine {
 	// Simulated time stands still while a goroutine waits for a mutex, and Pebble holds its own across syncs.
 	m.disk.MayDelay = func(path string) bool {
 		return strings.Contains(path, "/segments/") || strings.Contains(path, "/log/") ||
-			strings.Contains(path, "/summaries/") || strings.HasSuffix(path, "/BALLAST")
+			strings.Contains(path, "/summaries/") || strings.HasSuffix(path, "/RESERVE")
 	}
 	return m
 }

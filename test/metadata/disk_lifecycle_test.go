@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -119,6 +120,49 @@ func TestDiskChangesReopenNoOtherDisk(t *testing.T) {
 			return nil
 		})
 		requireDisk(secondDiskPath, 1)
+		f.requireContents()
+	})
+}
+
+func TestServerStartsWithAnotherNodesDisk(t *testing.T) {
+	runSimulation(t, configureTwoDisks, func(t *testing.T, f *fixture) {
+		node := f.GetNode("storage-1")
+		node.Kill()
+		otherMemory := f.GetNode("storage-2").GetFileSystem().Clone()
+		_, err := vfs.Clone(otherMemory, node.GetFileSystem(), firstDiskPath, "/foreign")
+		require.NoError(t, err)
+		node.Config.Disks = []string{"/foreign", firstDiskPath, secondDiskPath}
+		require.NoError(t, node.Start())
+		time.Sleep(20 * time.Second)
+		require.Contains(t, f.getDiskStatus("storage-1", "/foreign").OfflineReason, `belongs to node "storage-2"`)
+		require.False(t, f.getDiskStatus("storage-1", firstDiskPath).IsOffline)
+		require.False(t, f.getDiskStatus("storage-1", secondDiskPath).IsOffline)
+	})
+}
+
+func TestReadOnlyDiskIsASourceOfItsOwnRepair(t *testing.T) {
+	runSimulation(t, configureTwoDisks, func(t *testing.T, f *fixture) {
+		f.putFullStripes("key-", 40)
+		memory := f.GetNode("storage-1").GetFileSystem()
+		memory.SetFaultHook(func(operation filesystem.Operation, path string) error {
+			if strings.HasPrefix(path, firstDiskPath) && (operation != filesystem.OperationRead) {
+				return syscall.EROFS
+			}
+			return nil
+		})
+		time.Sleep(15 * time.Second)
+		require.Contains(t, f.getDiskStatus("storage-1", firstDiskPath).OfflineReason, "read-only file system")
+		f.restartOn(f.GetNode("storage-2"), filesystem.NewMemory())
+		f.restartOn(f.GetNode("storage-3"), filesystem.NewMemory())
+		f.requireContents()
+
+		// Only a complete repair, also of the read-only disk, leaves every stripe with k fragments.
+		time.Sleep(f.refreshView().Settings().RepairDelay() + time.Minute)
+		memory.SetFaultHook(nil)
+		require.NoError(t, memory.RemoveAll(firstDiskPath))
+		f.GetNode("storage-4").Kill()
+		f.GetNode("storage-5").Kill()
+		time.Sleep(5 * time.Second)
 		f.requireContents()
 	})
 }

@@ -20,7 +20,7 @@ type FS interface {
 	vfs.FS
 	// CreateDataFile creates an empty file. It fails if name exists.
 	CreateDataFile(name string) (DataFile, error)
-	// OpenDataFile opens an existing file for reading and writing.
+	// OpenDataFile opens an existing file for reading and writing. If it is write-protected, only the changes fail.
 	OpenDataFile(name string) (DataFile, error)
 	// ReadUncachedAt fills data from the device, whatever the page cache holds. offset is a multiple of PageSize.
 	ReadUncachedAt(name string, data []byte, offset int64) error
@@ -75,6 +75,9 @@ type CachedFile interface {
 func IsFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
+
+// IsLocked reports whether FS.Lock returned err because the lock is held.
+func IsLocked(err error) bool { return errors.Is(err, syscall.EAGAIN) }
 
 // SyncDirectory makes the creations, renames and removals in a directory durable.
 func SyncDirectory(fileSystem vfs.FS, path string) error {

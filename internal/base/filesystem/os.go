@@ -23,24 +23,36 @@ func NewOS() FS { return osFS{vfs.Default} }
 type osFS struct{ vfs.FS }
 
 func (osFS) CreateDataFile(name string) (DataFile, error) {
-	return openOSFile(name, os.O_CREATE|os.O_EXCL)
+	return openOSFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL)
 }
 
-func (osFS) OpenDataFile(name string) (DataFile, error) { return openOSFile(name, 0) }
+func (osFS) OpenDataFile(name string) (DataFile, error) {
+	file, writeErr := openOSFile(name, os.O_RDWR)
+	if !errors.Is(writeErr, unix.EROFS) && !errors.Is(writeErr, os.ErrPermission) {
+		return file, writeErr
+	}
+	file, err := openOSFile(name, os.O_RDONLY)
+	if err == nil {
+		file.(*osFile).writeErr = writeErr
+	}
+	return file, err
+}
 
 type osFile struct {
 	*os.File
 	descriptor int
 	id         FileID
+	// writeErr is why the file could only be opened for reading, or nil.
+	writeErr error
 	// cachedReadFlags is 0 on tmpfs, which has no device to wait for and rejects RWF_NOWAIT.
 	cachedReadFlags uintptr
 }
 
 func openOSFile(name string, flags int) (DataFile, error) {
 	// Under relatime, each read that follows a write would also journal the inode.
-	file, err := os.OpenFile(name, flags|os.O_RDWR|unix.O_NOATIME, 0o600)
+	file, err := os.OpenFile(name, flags|unix.O_NOATIME, 0o600)
 	if errors.Is(err, unix.EPERM) { // O_NOATIME is for the file's owner only.
-		file, err = os.OpenFile(name, flags|os.O_RDWR, 0o600)
+		file, err = os.OpenFile(name, flags, 0o600)
 	}
 	if err != nil {
 		return nil, err
@@ -196,6 +208,8 @@ func (f *osFile) retry(operation string, systemCall func() error) error {
 		switch err := systemCall(); {
 		case err == nil:
 			return nil
+		case errors.Is(err, unix.EBADF) && (f.writeErr != nil):
+			return f.writeErr
 		case !errors.Is(err, unix.EINTR):
 			return &os.PathError{Op: operation, Path: f.Name(), Err: err}
 		}

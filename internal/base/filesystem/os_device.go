@@ -34,7 +34,7 @@ func (osFS) ReadUncachedAt(name string, data []byte, offset int64) error {
 func roundUpToPage(size int) int { return (size + PageSize - 1) / PageSize * PageSize }
 
 func readDirect(name string, data []byte, offset int64) error {
-	opened, err := openOSFile(name, unix.O_DIRECT)
+	opened, err := openOSFile(name, os.O_RDONLY|unix.O_DIRECT)
 	if err != nil {
 		return err
 	}

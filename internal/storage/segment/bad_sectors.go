@@ -44,7 +44,7 @@ func (s *Store) salvagePages(file filesystem.DataFile, data []byte, offset int64
 
 // salvageSyncedFile returns contents that a power loss can no longer take back, with zeros for each bad sector.
 func (s *Store) salvageSyncedFile(path string) ([]byte, error) {
-	err := filesystem.SyncAndEvict(s.options.FS, path)
+	err := s.syncBeforeReplay(path)
 	if err != nil {
 		return nil, err
 	}

@@ -15,11 +15,11 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
-// visitSectors visits each page of the files at or below path, except for the ballast's.
+// visitSectors visits each page of the files at or below path, except for the reserve file's.
 func visitSectors(t *testing.T, memory *filesystem.Memory, path string, visit func(path string, offset int64)) {
 	info, err := memory.Stat(path)
 	require.NoError(t, err)
-	for offset := int64(0); (offset < info.Size()) && (info.Name() != ballastName); offset += pageSize {
+	for offset := int64(0); (offset < info.Size()) && (info.Name() != reserveName); offset += pageSize {
 		visit(path, offset)
 	}
 	names, err := memory.List(path)

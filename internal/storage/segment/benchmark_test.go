@@ -214,17 +214,19 @@ func BenchmarkScanUnconfirmed(b *testing.B) {
 	}
 }
 
-// BenchmarkIndexLookup reads random entries of an index that is far larger than its caches.
-func BenchmarkIndexLookup(b *testing.B) {
-	const entryCount = 160 * checkpointEntryCount
+func newRealisticID(number int) protocol.FragmentID {
+	id := newID(number)
+	_, _ = rand.NewChaCha8([32]byte(append(id[:], make([]byte, 7)...))).Read(id[8:])
+	return id
+}
+
+const largeIndexEntryCount = 160 * checkpointEntryCount
+
+// openLargeIndex returns a store whose index is far larger than its caches.
+func openLargeIndex(b *testing.B) *Store {
 	store := openBenchmarkStores(b, 1)[0]
-	newRealisticID := func(number int) protocol.FragmentID {
-		id := newID(number)
-		_, _ = rand.NewChaCha8([32]byte(append(id[:], make([]byte, 7)...))).Read(id[8:])
-		return id
-	}
 	changes := make([]change, checkpointEntryCount)
-	for first := 0; first < entryCount; first += len(changes) {
+	for first := 0; first < largeIndexEntryCount; first += len(changes) {
 		for i := range changes {
 			stored := location{segmentID: uint32(first+i)/8192 + 1, dataPage: uint32(i) + 1, size: 32 << 10}
 			changes[i] = change{id: newRealisticID(first + i), next: entry{location: stored, seed: rand.Uint64(), table: make([]byte, 8)}}
@@ -234,13 +236,34 @@ func BenchmarkIndexLookup(b *testing.B) {
 			time.Sleep(time.Millisecond)
 		}
 	}
+	return store
+}
+
+// BenchmarkIndexMove moves the index to another directory of its file system. Use it with -benchtime=1x.
+func BenchmarkIndexMove(b *testing.B) {
+	store := openLargeIndex(b)
+	parent := IndexParent{FS: filesystem.NewOS(), Directory: store.options.Directory + "-indexes"}
 	for b.Loop() {
-		if found, err := store.index.get(newRealisticID(rand.IntN(entryCount))); err != nil || !found.isPresent() {
+		copied, err := store.copyDatabase(store.index.getDatabase(), parent)
+		require.NoError(b, err)
+		b.ReportMetric(float64(copied.db.Metrics().Total().TablesSize)/1e6, "index-MB")
+		copied.close()
+		store.removeLocation(copied.location)
+	}
+}
+
+// BenchmarkIndexLookup reads random entries.
+func BenchmarkIndexLookup(b *testing.B) {
+	store := openLargeIndex(b)
+	for b.Loop() {
+		found, err := store.index.get(newRealisticID(rand.IntN(largeIndexEntryCount)))
+		if (err != nil) || !found.isPresent() {
 			b.Fatalf("entry is %v, error is %v", found, err)
 		}
 	}
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	b.ReportMetric(float64(usage.Maxrss)/1024, "peak-RSS-MiB")
-	b.ReportMetric(float64(store.index.database.db.Metrics().Total().TablesSize)/entryCount, "disk-B/entry")
+	indexBytes := store.index.getDatabase().db.Metrics().Total().TablesSize
+	b.ReportMetric(float64(indexBytes)/largeIndexEntryCount, "disk-B/entry")
 }

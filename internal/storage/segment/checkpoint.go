@@ -57,7 +57,7 @@ type checkpoint struct {
 
 func (x *index) loadCheckpoint(storeID uint64) error {
 	x.state = checkpointState{StoreID: storeID, IsRebuilding: true}
-	err := x.database.scan([]byte{stateKeyPrefix}, []byte{stateKeyPrefix + 1}, func(key, value []byte) (bool, error) {
+	err := x.getDatabase().scanTable(stateKeyPrefix, func(key, value []byte) (bool, error) {
 		if json.Unmarshal(value, &x.state) != nil {
 			return false, newRowError(key)
 		}
@@ -73,7 +73,7 @@ func (x *index) loadCheckpoint(storeID uint64) error {
 	if x.state.StoreID != storeID {
 		return fmt.Errorf("%w: it belongs to store %016x", ErrIndexCorrupt, x.state.StoreID)
 	}
-	return x.database.scan([]byte{segmentKeyPrefix}, []byte{segmentKeyPrefix + 1}, func(key, value []byte) (bool, error) {
+	return x.getDatabase().scanTable(segmentKeyPrefix, func(key, value []byte) (bool, error) {
 		if len(key) != 5 || len(value) != segmentRowSize {
 			return false, newRowError(key)
 		}
@@ -132,19 +132,12 @@ func (x *index) beginCheckpoint() checkpoint {
 
 // writeCheckpoint makes a checkpoint durable.
 func (x *index) writeCheckpoint(frozen checkpoint) error {
-	store := x.database.store
-	store.checkDirectory()
+	x.store.checkDirectory()
 	var err error
 	frozen.unconfirmed, err = x.omitRedundantDeletions(frozen.unconfirmed)
-	if err == nil && store.isIndexExternal() {
-		err = x.database.mutateStore(func() error {
-			return store.writeIndexLink(store.indexPath, frozen.previousID, frozen.state.CheckpointID)
-		})
+	if err == nil {
+		err = x.store.commitCheckpoint(frozen)
 	}
-	if err != nil {
-		return err
-	}
-	err = x.database.commit(frozen.fillBatch)
 	if err != nil {
 		return err
 	}
@@ -162,7 +155,7 @@ func (x *index) omitRedundantDeletions(changes changeSet[Uptime]) (changeSet[Upt
 	needed := newChangeSet[Uptime]()
 	needed.rows = changes.rows
 	for id := range changes.deletedIDs {
-		_, exists, err := readRow(x.database, unconfirmedKeyPrefix, id, parseUptime)
+		_, exists, err := readRow(x.getDatabase(), unconfirmedKeyPrefix, id, parseUptime)
 		if err != nil {
 			return changeSet[Uptime]{}, err
 		}

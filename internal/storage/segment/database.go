@@ -6,11 +6,10 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 )
@@ -19,29 +18,75 @@ const (
 	blockCacheBytes = 16 << 20
 	// A checkpoint above half of memTableBytes bypasses the memtable, so a small one costs nothing.
 	memTableBytes     = 256 << 10
-	spaceRetryDelay   = time.Second
 	maxOpenTableCount = 128
 )
 
-// database is the Pebble instance of an index. It turns each Pebble failure
-// into a failure of the store, and is safe to use after close.
+type databaseMode int
+
+const (
+	modeReadWrite databaseMode = iota
+	modeReadOnly
+	// modeDetached is modeReadWrite for the target of a move.
+	modeDetached
+)
+
+// database is a Pebble instance that holds an index. It is safe to use after close.
+//
+// A failed read fails the store. A failed write leaves the files as a crash would, and the database readable, so
+// that its rows can be copied. It also fails the store if the store's own device is at fault.
 type database struct {
-	store *Store
-	// canWaitForSpace is set once the store serves deletes, which can free space.
-	canWaitForSpace atomic.Bool
+	store    *Store
+	location *indexLocation
+	// isDetached is set while the index does not use the database, whose reads then cannot fail the store.
+	isDetached atomic.Bool
+	isOpen     atomic.Bool
+	// successor has the same rows, and serves the calls that arrive after close. It is nil until the index has moved.
+	successor atomic.Pointer[database]
+
+	// writeCtx ends, with the reason, when the database can never be written again.
+	writeCtx     context.Context
+	cancelWrites context.CancelCauseFunc
+	// spaceWaiterCount counts Pebble's writes that wait for space. spaceWaits signals the start of such a wait.
+	spaceWaiterCount atomic.Int32
+	spaceWaits       chan struct{}
+	isClosing        chan struct{}
+	closeOnce        sync.Once
 
 	mutex sync.RWMutex
 	// db is nil after close.
 	db *pebble.DB
 }
 
-func openDatabase(store *Store) (*database, error) {
-	if err := filesystem.RemoveWriteAheadLogs(store.options.FS, store.indexPath); err != nil {
-		return nil, err
+// openDatabase opens the subdirectory name of location. The error matches ErrIndexCorrupt unless a write failed.
+func openDatabase(store *Store, location *indexLocation, name string, mode databaseMode) (*database, error) {
+	d := &database{store: store, location: location, spaceWaits: make(chan struct{}, 1), isClosing: make(chan struct{})}
+	d.writeCtx, d.cancelWrites = context.WithCancelCause(store.ctx)
+	d.isDetached.Store(mode == modeDetached)
+	path := location.joinPath(name)
+	options := d.newOptions()
+	options.ReadOnly = mode == modeReadOnly
+	if !options.ReadOnly {
+		err := d.runChange(func() error { return filesystem.RemoveWriteAheadLogs(location.fileSystem, path) })
+		if err != nil {
+			return nil, err
+		}
 	}
-	d := &database{store: store}
+	db, err := pebble.Open(path, options)
+	if err != nil {
+		d.cancelWrites(fmt.Errorf("%w: %w", ErrIndexCorrupt, err))
+		return nil, context.Cause(d.writeCtx)
+	}
+	if options.ReadOnly {
+		d.cancelWrites(fmt.Errorf("%s could only be opened for reading", path))
+	}
+	d.db = db
+	d.isOpen.Store(true)
+	return d, nil
+}
+
+func (d *database) newOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:     guardedFS{store.options.FS, d},
+		FS:     guardedFS{d.location.fileSystem, d},
 		Logger: pebbleLogger{d},
 		// Pinned: FormatNewest would let a dependency upgrade change the disk format.
 		FormatMajorVersion:  pebble.FormatValueSeparation,
@@ -54,8 +99,8 @@ func openDatabase(store *Store) (*database, error) {
 		MemTableStopWritesThreshold: 1 << 20,
 		L0StopWritesThreshold:       1 << 20,
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { _ = d.fail(err) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.fail(info.Details) },
+			BackgroundError: d.reportBackgroundError,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.reportReadError(info.Details) },
 		},
 	}
 	// The default scheduler adds a 100 ms ticker, which only a varying concurrency limit needs.
@@ -63,31 +108,60 @@ func openDatabase(store *Store) (*database, error) {
 	options.Experimental.FileCacheShards = 1
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	db, err := pebble.Open(store.indexPath, options)
-	if err != nil {
-		// guardedFS has already recorded any write error, so what remains is a damaged index.
-		return nil, fmt.Errorf("%w: %w", ErrIndexCorrupt, err)
-	}
-	d.db = db
-	return d, nil
+	return options
 }
 
-func (d *database) fail(err error) error {
-	if pebble.IsCorruptionError(err) || d.store.isBadSectorError(err) {
-		return d.store.fail(fmt.Errorf("%w: %w", ErrIndexCorrupt, err))
+// reportReadError returns the error for the request that failed.
+func (d *database) reportReadError(err error) error {
+	switch {
+	case d.isDetached.Load():
+		d.cancelWrites(err)
+		return d.store.newUnavailableError(err)
+	case isOutOfDescriptors(err):
+	case d.location.kind == kindExternal:
+		err = fmt.Errorf("%w, or %w: %w", ErrIndexCorrupt, ErrIndexDeviceFailed, err)
+	case pebble.IsCorruptionError(err) || d.store.isBadSectorError(err):
+		err = fmt.Errorf("%w: %w", ErrIndexCorrupt, err)
 	}
-	return d.store.fail(d.store.classifyIndexError(err))
+	return d.store.fail(err)
 }
 
-// use runs action unless the store is offline. An error from action fails the store.
+// reportBackgroundError ignores the errors that follow from a refused write.
+func (d *database) reportBackgroundError(err error) {
+	if d.writeCtx.Err() == nil {
+		_ = d.reportReadError(err)
+	}
+}
+
+func (d *database) reportWriteError(err error) {
+	if (d.location.kind == kindLocal) && !filesystem.IsFull(err) {
+		d.store.cancel(err)
+	}
+	d.cancelWrites(err)
+}
+
+// getWriteError returns why a flush could not complete now, or nil.
+func (d *database) getWriteError() error {
+	if (d.writeCtx.Err() == nil) && (d.spaceWaiterCount.Load() > 0) {
+		return fmt.Errorf("write the index in %s: %w", d.location.directory, syscall.ENOSPC)
+	}
+	return context.Cause(d.writeCtx)
+}
+
+// use runs action unless the store is offline. An error from action counts as a failed read.
 func (d *database) use(action func(db *pebble.DB) error) error {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	if d.db == nil || d.store.ctx.Err() != nil {
+	successor := d.successor.Load()
+	if successor != nil {
+		return successor.use(action)
+	}
+	if (d.db == nil) || (d.store.ctx.Err() != nil) {
 		return d.store.newOfflineError()
 	}
-	if err := action(d.db); err != nil {
-		return d.fail(err)
+	err := action(d.db)
+	if err != nil {
+		return d.reportReadError(err)
 	}
 	return nil
 }
@@ -107,73 +181,81 @@ func (d *database) scan(lower, upper []byte, visit func(key, value []byte) (bool
 	})
 }
 
-// commit atomically and durably applies what fill adds to a batch.
-func (d *database) commit(fill func(batch *pebble.Batch) error) error {
-	return d.use(func(db *pebble.DB) error {
+func (d *database) scanTable(keyPrefix byte, visit func(key, value []byte) (bool, error)) error {
+	return d.scan([]byte{keyPrefix}, []byte{keyPrefix + 1}, visit)
+}
+
+// startCommit atomically applies what fill adds to a batch. The batch is durable once waitForFlush has returned nil.
+func (d *database) startCommit(fill func(batch *pebble.Batch) error) (flushed <-chan struct{}, err error) {
+	err = d.use(func(db *pebble.DB) error {
+		if d.writeCtx.Err() != nil {
+			return nil // waitForFlush reports it.
+		}
 		batch := db.NewBatch()
 		defer batch.Close()
-		if err := fill(batch); err != nil {
-			return err
+		err := fill(batch)
+		if err == nil {
+			err = batch.Commit(pebble.NoSync)
 		}
-		if err := batch.Commit(pebble.NoSync); err != nil {
-			return err
+		if err == nil {
+			flushed, err = db.AsyncFlush()
 		}
-		flushed, err := db.AsyncFlush()
+		return err
+	})
+	return flushed, err
+}
+
+// waitForFlush returns early with the error of getWriteError. After a lack of space, it can be repeated.
+func (d *database) waitForFlush(flushed <-chan struct{}) error {
+	for {
+		err := d.getWriteError()
+		select {
+		case <-flushed:
+			return context.Cause(d.writeCtx)
+		default:
+		}
 		if err != nil {
 			return err
 		}
 		select {
 		case <-flushed:
-		case <-d.store.Done():
+		case <-d.spaceWaits:
+		case <-d.writeCtx.Done():
 		}
-		return d.store.Err()
+	}
+}
+
+// compact rewrites every table, which drops the rows of deleted fragments. It returns early if a write fails.
+func (d *database) compact() error {
+	ctx, cancel := context.WithCancel(d.writeCtx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer cancel()
+	watching.Go(func() {
+		_ = d.waitForFlush(ctx.Done())
+		cancel()
+	})
+	return d.use(func(db *pebble.DB) error {
+		if ctx.Err() == nil {
+			// reportBackgroundError receives any failure of the compaction.
+			_ = db.Compact(ctx, []byte{0}, []byte{0xff}, false)
+		}
+		return nil
 	})
 }
 
-// compact rewrites every table, which drops the rows of deleted fragments.
-func (d *database) compact() error {
-	return d.use(func(db *pebble.DB) error { return db.Compact(d.store.ctx, []byte{0}, []byte{0xff}, false) })
-}
-
+// close leaves the location open.
 func (d *database) close() {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.db != nil {
-		// Checkpoints are already durable, so a failure here loses nothing.
-		_ = d.db.Close()
+	d.closeOnce.Do(func() {
+		close(d.isClosing)
+		d.mutex.Lock()
+		db := d.db
 		d.db = nil
-	}
-}
-
-// mutate runs one of Pebble's changes to the file system. On a full disk it
-// waits for space, because Pebble treats a failed manifest write as fatal. Once
-// the store has failed it refuses, so the index stays as a crash would leave it.
-func (d *database) mutate(change func() error) error { return d.runChange(change, d.fail) }
-
-// mutateStore is mutate for a file that is in the store's directory even if the index is not.
-func (d *database) mutateStore(change func() error) error {
-	d.store.activeSyncCount.Add(1)
-	defer d.store.activeSyncCount.Add(-1)
-	return d.runChange(change, d.store.fail)
-}
-
-func (d *database) runChange(change func() error, fail func(error) error) error {
-	for d.store.ctx.Err() == nil {
-		err := change()
-		if err == nil {
-			return nil
-		}
-		if !filesystem.IsFull(err) || !d.canWaitForSpace.Load() {
-			return fail(err)
-		}
-		select {
-		case <-time.After(spaceRetryDelay):
-		case <-d.store.isClosing:
-			return fail(err)
-		case <-d.store.Done():
-		}
-	}
-	return context.Cause(d.store.ctx)
+		d.mutex.Unlock()
+		// Checkpoints are already durable, so a failure here loses nothing.
+		_ = db.Close()
+		d.cancelWrites(errClosed)
+	})
 }
 
 // pebbleLogger keeps Pebble from ending the process.
@@ -186,77 +268,5 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 }
 
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.database.store.cancel(fmt.Errorf("%w: %s", ErrIndexCorrupt, fmt.Sprintf(format, arguments...)))
+	l.database.reportBackgroundError(fmt.Errorf("%w: %s", ErrIndexCorrupt, fmt.Sprintf(format, arguments...)))
 }
-
-// guardedFS routes Pebble's changes through database.mutate.
-type guardedFS struct {
-	vfs.FS
-	database *database
-}
-
-func (f guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	var file vfs.File
-	err := f.database.mutate(func() (err error) {
-		file, err = f.FS.Create(name, category)
-		return err
-	})
-	return f.guardFile(file, err)
-}
-
-func (f guardedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := f.Remove(oldName); err != nil {
-		return nil, err
-	}
-	return f.Create(newName, category)
-}
-
-func (f guardedFS) OpenDir(name string) (vfs.File, error) { return f.guardFile(f.FS.OpenDir(name)) }
-
-func (f guardedFS) guardFile(file vfs.File, err error) (vfs.File, error) {
-	if err != nil {
-		return nil, err
-	}
-	return guardedFile{file, f.database}, nil
-}
-
-func (f guardedFS) Rename(oldName, newName string) error {
-	return f.database.mutate(func() error { return f.FS.Rename(oldName, newName) })
-}
-
-func (f guardedFS) Remove(name string) error {
-	if err := f.database.store.Err(); err != nil {
-		return err
-	}
-	return f.FS.Remove(name)
-}
-
-type guardedFile struct {
-	vfs.File
-	database *database
-}
-
-func (f guardedFile) Write(data []byte) (int, error) {
-	total := 0
-	err := f.database.mutate(func() error {
-		count, err := f.File.Write(data[total:])
-		total += count
-		return err
-	})
-	return total, err
-}
-
-// Pebble panics when some syncs fail. So a failure goes to the store instead,
-// which stops every later change and makes database.commit fail.
-func (f guardedFile) Sync() error     { return f.reportSync(f.File.Sync()) }
-func (f guardedFile) SyncData() error { return f.reportSync(f.File.SyncData()) }
-
-func (f guardedFile) reportSync(err error) error {
-	if err != nil {
-		_ = f.database.fail(err)
-	}
-	return nil
-}
-
-func (guardedFile) SyncTo(int64) (bool, error)     { return false, nil }
-func (guardedFile) Preallocate(int64, int64) error { return nil }

@@ -145,7 +145,7 @@ func (s *Store) removeDeleteLogs(numbers []uint32) error {
 	if len(numbers) == 0 {
 		return nil
 	}
-	err := s.index.database.mutateStore(func() error {
+	err := s.runChange(func() error {
 		return filesystem.ReplaceFile(s.options.FS, s.joinPath(checkpointName), fmt.Appendln(nil, numbers[len(numbers)-1]))
 	})
 	for _, number := range numbers {

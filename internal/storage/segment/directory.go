@@ -23,20 +23,15 @@ const (
 	formatCopyName     = "FORMAT.copy"
 	checkpointName     = "CHECKPOINT"
 	indexLinkName      = "INDEX_LINK"
-	ballastName        = "BALLAST"
+	reserveName        = "RESERVE"
 	indexDirectory     = "index"
+	indexCopyDirectory = "index.new"
 	discardDirectory   = "index.discarded"
 	segmentsDirectory  = "segments"
 	deletesDirectory   = "deletes"
 	summariesDirectory = "summaries"
-)
-
-const (
-	// ballastBytes is released when the store opens on a full file system, since Pebble must write to open.
-	ballastBytes = 512 << 10
-	// Writes leave 1% of the file system, within these bounds, for the index and the delete logs.
-	minReserveBytes = 2 << 20
-	maxReserveBytes = 1 << 30
+	// legacyReserveName is the reserve file that v0.1.0 and v0.2.0 create whenever they open the store.
+	legacyReserveName = "BALLAST"
 )
 
 // identity is the contents of the FORMAT file.
@@ -72,29 +67,46 @@ func (s *Store) joinPath(elements ...string) string {
 	return s.options.FS.PathJoin(append([]string{s.options.Directory}, elements...)...)
 }
 
-// openDirectory locks the directory and reads its identity, formatting it first if it is new.
+// openDirectory pins the directory and reads its identity. A writable store also locks it, and formats a new one.
 func (s *Store) openDirectory() error {
-	err := filesystem.CreateDirectory(s.options.FS, s.options.Directory)
-	if err != nil {
-		return err
+	var err error
+	if !s.options.IsReadOnly {
+		err = filesystem.CreateDirectory(s.options.FS, s.options.Directory)
 	}
-	s.directory, err = filesystem.PinDirectory(s.options.FS, s.options.Directory)
+	if err == nil {
+		s.directory, err = filesystem.PinDirectory(s.options.FS, s.options.Directory)
+	}
 	if err != nil {
 		return err
 	}
 	s.options.FS = s.directory
+	_, err = s.options.FS.Stat(s.joinPath(legacyReserveName))
+	s.wasOpenedByEarlierRelease = err == nil
+	if s.options.IsReadOnly {
+		return s.openIdentity()
+	}
+	return s.prepareDirectory()
+}
+
+func (s *Store) prepareDirectory() error {
 	fileSystem := s.options.FS
 	lock, err := fileSystem.Lock(s.joinPath(lockName))
-	if err != nil {
+	if filesystem.IsLocked(err) {
 		return fmt.Errorf("the directory cannot be locked; another process may be using it: %w", err)
+	}
+	if err != nil {
+		return err
 	}
 	s.lock = lock
 	err = s.openIdentity()
 	if err != nil {
 		return err
 	}
-	// On a full disk, a new directory needs the ballast's space.
-	err = s.adjustBallast()
+	// On a full disk, a new directory needs the space of the reserve file.
+	err = s.adjustReserveFile()
+	if err == nil {
+		err = s.removeIndexRemainders()
+	}
 	if err != nil {
 		return err
 	}
@@ -111,7 +123,7 @@ func (s *Store) openIdentity() error {
 	if s.isBadSectorError(err) {
 		return s.loadIdentity(nil)
 	}
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) && !s.options.IsReadOnly {
 		contents, err = s.formatDirectory()
 	}
 	if err != nil {
@@ -138,59 +150,6 @@ func (s *Store) formatDirectory() ([]byte, error) {
 		return nil, err
 	}
 	return contents, filesystem.ReplaceFile(s.options.FS, s.joinPath(formatName), contents)
-}
-
-// adjustBallast releases the ballast if the file system is full, and allocates it otherwise.
-// Either way it proves that the file system can punch holes.
-func (s *Store) adjustBallast() error {
-	_, freeBytes, err := s.measureSpace()
-	if err != nil {
-		return err
-	}
-	path := s.joinPath(ballastName)
-	file, err := s.options.FS.OpenDataFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		file, err = s.options.FS.CreateDataFile(path)
-	}
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := file.PunchHole(0, ballastBytes); err != nil {
-		return fmt.Errorf("the file system must support hole punching: %w", err)
-	}
-	if freeBytes > 0 {
-		if err := file.WriteVectorAt([][]byte{make([]byte, ballastBytes)}, 0); err != nil {
-			return err
-		}
-	}
-	return file.SyncData()
-}
-
-// measureSpace returns the file system's size and the space that is left for fragments.
-func (s *Store) measureSpace() (capacityBytes, freeBytes uint64, err error) {
-	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
-	reserveBytes := computeReserveBytes(usage.TotalBytes)
-	return usage.TotalBytes, max(usage.AvailBytes, reserveBytes) - reserveBytes, err
-}
-
-func computeReserveBytes(capacityBytes uint64) uint64 {
-	return min(max(capacityBytes/100, minReserveBytes), maxReserveBytes)
-}
-
-// discardIndex removes the index, or the link to an external one. The rename makes that atomic in a crash.
-func (s *Store) discardIndex() error {
-	if s.isIndexExternal() {
-		return s.removeIndexLink()
-	}
-	fileSystem, discardPath := s.options.FS, s.joinPath(discardDirectory)
-	if err := fileSystem.RemoveAll(discardPath); err != nil {
-		return err
-	}
-	if err := fileSystem.Rename(s.joinPath(indexDirectory), discardPath); err != nil {
-		return err
-	}
-	return errors.Join(filesystem.SyncDirectory(fileSystem, s.options.Directory), fileSystem.RemoveAll(discardPath))
 }
 
 // formatFileName returns the name of a segment or a delete log. The store ID

@@ -18,8 +18,8 @@ const segmentCheckCount = 64
 
 var errTruncated = errors.New("it has been truncated")
 
-// isFileLost reports whether err is a mismatch that checkFile found, as opposed to a failure of the check.
-func isFileLost(err error) bool {
+// IsFileLost reports whether err means that a store's file or directory was removed, replaced or truncated.
+func IsFileLost(err error) bool {
 	return errors.Is(err, filesystem.ErrReplaced) || errors.Is(err, errTruncated)
 }
 
@@ -99,7 +99,7 @@ func (s *Store) inspectSegment(segmentID uint32) error {
 // is offline.
 func (s *Store) checkSegment(segmentID uint32) error {
 	err := s.inspectSegment(segmentID)
-	if isFileLost(err) {
+	if IsFileLost(err) {
 		s.cancel(err)
 	}
 	if s.Err() != nil {
@@ -112,7 +112,7 @@ func (s *Store) checkSegment(segmentID uint32) error {
 func (s *Store) checkAllSegments() error {
 	for _, segmentID := range s.index.listSegments() {
 		err := s.inspectSegment(segmentID)
-		if isFileLost(err) {
+		if IsFileLost(err) {
 			return fmt.Errorf("%w: %w", ErrIndexCorrupt, err)
 		}
 		if err != nil {
@@ -141,7 +141,7 @@ func (s *Store) CheckFiles() error {
 func (s *Store) checkDirectory() {
 	storeID, err := ReadStoreID(s.options.FS, s.options.Directory)
 	isOtherStore := (storeID != 0) && (storeID != s.ID())
-	if isOtherStore || filesystem.IsMissing(err) || isFileLost(err) {
+	if isOtherStore || filesystem.IsMissing(err) || IsFileLost(err) {
 		s.cancel(fmt.Errorf("directory %s: %w", s.options.Directory, filesystem.ErrReplaced))
 	}
 }

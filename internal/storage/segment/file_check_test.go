@@ -110,3 +110,16 @@ func TestIndexOfTruncatedSegmentIsRebuilt(t *testing.T) {
 		})
 	}
 }
+
+func TestSegmentThatReturnsAfterARebuildIsNotUnlinked(t *testing.T) {
+	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		fragments := newFragments(3, 256<<10)
+		writeEach(t, store, fragments...)
+		segmentPath, _, _ := findPage(t, store, fragments[1])
+		require.NoError(t, errors.Join(store.Close(), memory.Rename(segmentPath, "/moved")))
+		require.NoError(t, errors.Join(openTestStore(t, memory).Close(), memory.Rename("/moved", segmentPath)))
+		reopened := openTestStore(t, memory)
+		defer reopened.Close()
+		requireExactly(t, reopened, fragments...)
+	})
+}

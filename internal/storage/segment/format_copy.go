@@ -29,7 +29,7 @@ func (s *Store) loadIdentity(contents []byte) error {
 	}
 	var err error
 	s.identity, err = parseIdentity(contents, s.options.ClusterID)
-	if err != nil || isEqual {
+	if (err != nil) || isEqual || s.options.IsReadOnly {
 		return err
 	}
 	err = filesystem.ReplaceFile(s.options.FS, s.joinPath(staleName), contents)

@@ -40,7 +40,9 @@ type index struct {
 	// oldestGarbageTime is nil without garbage. Only the maintainer writes it.
 	oldestGarbageTime atomic.Pointer[time.Time]
 
-	database *database
+	store *Store
+	// database is replaced by a move, with one that has the same rows.
+	database atomic.Pointer[database]
 	// changed wakes the maintainer on the first change after a checkpoint, and when the next one is urgent.
 	changed chan struct{}
 	// removalCount grows before the space of any copy can be punched.
@@ -69,26 +71,29 @@ type index struct {
 	maxRemovedSegmentID uint32
 }
 
-// openIndex requires that the index matches link, unless that is nil.
-func openIndex(store *Store, link *indexLink) (*index, error) {
-	database, err := openDatabase(store)
-	if err != nil {
-		return nil, err
-	}
+func newIndex(store *Store, opened *database) *index {
 	x := &index{
-		database: database, changed: make(chan struct{}, 1), cache: map[protocol.FragmentID]entry{},
+		store: store, changed: make(chan struct{}, 1), cache: map[protocol.FragmentID]entry{},
 		segments: map[uint32]segmentUsage{}, changedSegments: map[uint32]struct{}{},
 		recent: newChangeSet[entry](), recentUnconfirmed: newChangeSet[Uptime](), openedAt: time.Now(),
 	}
-	err = x.loadCheckpoint(store.ID())
+	x.database.Store(opened)
+	return x
+}
+
+func (x *index) getDatabase() *database { return x.database.Load() }
+
+// loadState requires that the database matches link, unless that is nil.
+func (x *index) loadState(link *indexLink) error {
+	err := x.loadCheckpoint(x.store.ID())
 	if err == nil {
 		err = link.checkCheckpoint(x.state.CheckpointID)
 	}
 	if err != nil {
-		return x, err
+		return err
 	}
 	x.uptimeAtOpen = max(x.state.Uptime, 1)
-	return x, x.upgradeVersion()
+	return x.upgradeVersion()
 }
 
 func encodeKey(keyPrefix byte, id protocol.FragmentID) (key [1 + protocol.FragmentIDSize]byte) {
@@ -153,7 +158,7 @@ func (x *index) load(id protocol.FragmentID, shouldCache bool) (entry, error) {
 	if isKnown {
 		return found, nil
 	}
-	found, isKnown, err := readRow(x.database, fragmentKeyPrefix, id, parseEntry)
+	found, isKnown, err := readRow(x.getDatabase(), fragmentKeyPrefix, id, parseEntry)
 	if isKnown && shouldCache {
 		x.mutex.Lock()
 		defer x.mutex.Unlock()

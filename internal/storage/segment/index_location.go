@@ -1,246 +1,240 @@
 package segment
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"strconv"
+	"sync"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 )
 
-// An index is local, in the store's directory, or external, on another device. Either device may be lost, or be
-// replaced by an old copy, without the other. So a store accepts an external index only at a checkpoint that its
-// link file names. A local index takes precedence over the link, which makes each move atomic.
+const (
+	// A write to another device may take externalWriteTimeout before the index is moved. Reads have a longer
+	// timeout, because their failure costs a rebuild.
+	externalWriteTimeout = 5 * time.Second
+	externalReadTimeout  = 15 * time.Second
+	// locationRetryDelay separates the tries of a parent that could not hold the index.
+	locationRetryDelay = 10 * time.Minute
+	// maxMemoryIndexBytes bounds an index that no device can hold.
+	maxMemoryIndexBytes = 512 << 20
+	memoryDirectory     = "(memory)"
+	// indexBytesPerFragment estimates an index's size without the checksum tables.
+	indexBytesPerFragment = 100
+)
 
-const indexLinkVersion = 1
+// locationKind orders the locations of an index by preference.
+type locationKind int
 
-// indexLink is the contents of the link file.
-type indexLink struct {
-	Version   int    `json:"version"`
-	Directory string `json:"directory"`
-	// CheckpointIDs holds the latest checkpoint that was begun, and the one before it.
-	CheckpointIDs []uint64 `json:"checkpoint_ids"`
+const (
+	// kindExternal is another device.
+	kindExternal locationKind = iota
+	// kindLocal is the store's directory.
+	kindLocal
+	// kindMemory is lost when the store closes.
+	kindMemory
+)
+
+// IndexParent is a directory on another device, in which each store may have a subdirectory with its index.
+type IndexParent struct {
+	FS filesystem.FS
+	// Directory is created if its own parent exists.
+	Directory string
+	// FreeBytes is the space for further indexes. It is 0 if the device is to receive none.
+	FreeBytes uint64
+	// MustEvacuate makes the indexes in Directory move elsewhere.
+	MustEvacuate bool
+
+	kind locationKind
 }
 
-// formatIndexName returns the name of a store's directory in Options.IndexParent.
+// indexLocation is a directory in which the store keeps, or is about to create, indexDirectory.
+type indexLocation struct {
+	kind       locationKind
+	fileSystem filesystem.FS
+	// parent is the IndexParent.Directory. It equals directory unless the location is external.
+	parent, directory string
+	closers           []io.Closer
+}
+
+// formatIndexName returns the name of a store's directory in an IndexParent.
 func formatIndexName(storeID uint64) string { return fmt.Sprintf("%016x", storeID) }
 
-// RemoveExternalIndex removes a store's index from indexParent, if it is there. It fails if the store is open.
-func RemoveExternalIndex(fileSystem vfs.FS, indexParent string, storeID uint64) error {
-	directory := fileSystem.PathJoin(indexParent, formatIndexName(storeID))
-	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, lockName))
-	if err != nil {
-		return ignoreNotExist(err)
-	}
-	return errors.Join(fileSystem.RemoveAll(directory), lock.Close())
-}
-
-func (s *Store) isIndexExternal() bool { return s.indexPath != s.joinPath(indexDirectory) }
-
-// openIndexAtTarget opens the index, after moving it to where the options ask for it.
-func (s *Store) openIndexAtTarget() error {
-	targetPath := s.lockIndexTarget()
-	link, err := s.findIndex(targetPath)
-	if err == nil {
-		s.index, err = openIndex(s, link)
-	}
-	if err != nil || s.indexPath == targetPath {
-		return err
-	}
-	s.index.database.close()
-	err = s.copyIndex(targetPath)
-	if err == nil {
-		err = s.switchToIndexCopy(targetPath)
-	} else {
-		s.options.Logger.Warn("cannot move the index", "source", s.indexPath, "target", targetPath, "error", err)
-		err = nil
-	}
-	if err == nil {
-		s.index, err = openIndex(s, nil)
-	}
-	return err
-}
-
-// lockIndexTarget returns the path at which the index belongs: the local one unless Options.IndexParent is usable.
-func (s *Store) lockIndexTarget() string {
-	if s.options.IndexParent == "" {
-		return s.joinPath(indexDirectory)
-	}
-	fileSystem := s.options.FS
-	directory := fileSystem.PathJoin(s.options.IndexParent, formatIndexName(s.ID()))
-	err := filesystem.CreateDirectory(fileSystem, directory)
-	if err == nil {
-		s.indexLock, err = fileSystem.Lock(fileSystem.PathJoin(directory, lockName))
-	}
-	if err != nil {
-		s.options.Logger.Warn("the index is kept on its own disk", "error", err)
-		return s.joinPath(indexDirectory)
-	}
-	return fileSystem.PathJoin(directory, indexDirectory)
-}
-
-// findIndex sets indexPath to the existing index, or to an empty directory at targetPath.
-// It returns the link that an existing external index must match, and otherwise nil.
-func (s *Store) findIndex(targetPath string) (*indexLink, error) {
-	fileSystem := s.options.FS
-	s.indexPath = s.joinPath(indexDirectory)
-	_, err := fileSystem.Stat(s.indexPath)
-	if err == nil {
-		return nil, s.removeIndexLink()
-	}
-	if !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	link, err := s.readIndexLink()
-	if err != nil {
-		return nil, err
-	}
-	if link != nil {
-		s.indexPath = link.Directory
-		return link, nil
-	}
-	err = s.removeIndexLink()
-	if err != nil {
-		return nil, err
-	}
-	s.indexPath = targetPath
-	return nil, s.classifyIndexError(createEmptyDirectory(fileSystem, targetPath))
-}
-
-func createEmptyDirectory(fileSystem vfs.FS, path string) error {
-	err := fileSystem.RemoveAll(path)
-	if err != nil {
-		return err
-	}
-	return filesystem.CreateDirectory(fileSystem, path)
-}
-
-// readIndexLink returns nil if the link is missing or damaged, or its directory is not accessible.
-func (s *Store) readIndexLink() (*indexLink, error) {
-	var link indexLink
-	contents, _ := filesystem.ReadFile(s.options.FS, s.joinPath(indexLinkName))
-	isIntact := json.Unmarshal(contents, &link) == nil
-	if isIntact && link.Version > indexLinkVersion {
-		return nil, fmt.Errorf("%s has version %d, and this program supports versions up to %d",
-			indexLinkName, link.Version, indexLinkVersion)
-	}
-	parent := s.options.FS.PathDir(s.options.FS.PathDir(link.Directory))
-	if slices.Contains(s.options.OfflineIndexParents, parent) {
-		return nil, nil
-	}
-	_, err := s.options.FS.Stat(link.Directory)
-	if isIntact && link.Directory != "" && err == nil {
-		return &link, nil
-	}
-	return nil, nil
-}
-
-// checkCheckpoint accepts any checkpoint if l is nil.
-func (l *indexLink) checkCheckpoint(checkpointID uint64) error {
-	if l != nil && !slices.Contains(l.CheckpointIDs, checkpointID) {
-		return fmt.Errorf("%w: %s is at checkpoint %x, expected one of %x",
-			ErrIndexCorrupt, l.Directory, checkpointID, l.CheckpointIDs)
-	}
-	return nil
-}
-
-// checkSkippedSegments refuses an external index if one of segmentIDs lies between its last fragment and its position.
-// v0.1.0 ignores the link, so it may have written that segment, which recovery would unlink as an empty one.
-func (s *Store) checkSkippedSegments(segmentIDs []uint32) error {
-	state := &s.index.state
-	if !s.isIndexExternal() || state.IsRebuilding {
-		return nil
-	}
-	coveredCount, hasCurrentSegment := slices.BinarySearch(segmentIDs, state.Position.getSegmentID())
-	if (coveredCount == 0) || (hasCurrentSegment && (s.index.getUsage(segmentIDs[coveredCount]).fragmentCount > 0)) {
-		return nil
-	}
-	lastID := segmentIDs[coveredCount-1]
-	if s.index.getUsage(lastID).fragmentCount > 0 {
-		return nil
-	}
-	return fmt.Errorf("%w: %s is at segment %d, but has no fragment of segment %d",
-		ErrIndexCorrupt, s.indexPath, state.Position.getSegmentID(), lastID)
-}
-
-func (s *Store) writeIndexLink(directory string, checkpointIDs ...uint64) error {
-	contents, err := json.Marshal(indexLink{Version: indexLinkVersion, Directory: directory, CheckpointIDs: checkpointIDs})
-	if err != nil {
-		return err
-	}
-	return filesystem.ReplaceFile(s.options.FS, s.joinPath(indexLinkName), contents)
-}
-
-func (s *Store) removeIndexLink() error {
-	_, err := s.options.FS.Stat(s.joinPath(indexLinkName))
-	if err == nil {
-		err = s.options.FS.Remove(s.joinPath(indexLinkName))
-	}
-	if err != nil {
-		return ignoreNotExist(err)
-	}
-	return filesystem.SyncDirectory(s.options.FS, s.options.Directory)
-}
-
-func getIndexCopyPath(targetPath string) string { return targetPath + ".new" }
-
-// copyIndex durably copies the closed index to a directory beside targetPath.
-func (s *Store) copyIndex(targetPath string) error {
-	fileSystem := s.options.FS
-	copyPath := getIndexCopyPath(targetPath)
-	names, err := fileSystem.List(s.indexPath)
-	if err == nil {
-		err = createEmptyDirectory(fileSystem, copyPath)
-	}
+// RemoveAbandonedIndexes removes the indexes in parent that no store has locked, and whose store ID matches.
+func RemoveAbandonedIndexes(parent IndexParent, isAbandoned func(storeID uint64) bool) error {
+	names, err := parent.FS.List(parent.Directory)
+	err = ignoreNotExist(err)
 	for _, name := range names {
-		if err == nil {
-			err = vfs.Copy(fileSystem, fileSystem.PathJoin(s.indexPath, name), fileSystem.PathJoin(copyPath, name))
+		storeID, parseErr := strconv.ParseUint(name, 16, 64)
+		if (parseErr != nil) || (name != formatIndexName(storeID)) || !isAbandoned(storeID) {
+			continue
+		}
+		directory := parent.FS.PathJoin(parent.Directory, name)
+		lock, lockErr := parent.FS.Lock(parent.FS.PathJoin(directory, lockName))
+		if lockErr == nil {
+			err = errors.Join(err, parent.FS.RemoveAll(directory), lock.Close())
 		}
 	}
-	if err == nil {
-		err = errors.Join(filesystem.SyncDirectory(fileSystem, copyPath), fileSystem.RemoveAll(targetPath))
-	}
-	if err != nil {
-		return errors.Join(err, fileSystem.RemoveAll(copyPath))
-	}
-	return nil
-}
-
-// switchToIndexCopy makes the result of copyIndex the store's index, and removes the original.
-func (s *Store) switchToIndexCopy(targetPath string) error {
-	fileSystem := s.options.FS
-	err := fileSystem.Rename(getIndexCopyPath(targetPath), targetPath)
-	if err == nil {
-		err = filesystem.SyncDirectory(fileSystem, fileSystem.PathDir(targetPath))
-	}
-	if err != nil {
-		return err
-	}
-	if targetPath == s.joinPath(indexDirectory) {
-		err = s.removeIndexLink()
-	} else {
-		err = s.writeIndexLink(targetPath, s.index.state.CheckpointID)
-	}
-	if err != nil {
-		return err
-	}
-	if s.isIndexExternal() {
-		_ = fileSystem.RemoveAll(s.indexPath) // No link names it, so a remainder only wastes space.
-	} else {
-		err = s.discardIndex()
-	}
-	s.indexPath = targetPath
 	return err
 }
 
-// classifyIndexError makes any failure of an external index cause a rebuild, since the store's own device is intact.
-func (s *Store) classifyIndexError(err error) error {
-	if err != nil && s.isIndexExternal() {
-		return fmt.Errorf("%w, or its device has failed: %w", ErrIndexCorrupt, err)
+// openLocation returns the store's existing location in parent, without a lock. The caller must close it.
+func (s *Store) openLocation(parent IndexParent) (*indexLocation, error) {
+	l := &indexLocation{kind: parent.kind, parent: parent.Directory, directory: parent.Directory}
+	switch parent.kind {
+	case kindLocal:
+		l.fileSystem = s.options.FS
+	case kindMemory:
+		memory := filesystem.NewMemory()
+		memory.SetCapacity(maxMemoryIndexBytes)
+		l.fileSystem = memory
+	case kindExternal:
+		l.directory = parent.FS.PathJoin(parent.Directory, formatIndexName(s.ID()))
+		pinned, err := filesystem.PinDirectory(parent.limitCalls(), l.directory)
+		if err != nil {
+			return nil, err
+		}
+		l.fileSystem = pinned
+		l.closers = []io.Closer{pinned}
+	}
+	return l, nil
+}
+
+// limitCalls returns the file system with timeouts, so that no goroutine of a store waits long for another device.
+func (p IndexParent) limitCalls() filesystem.FS {
+	return filesystem.WithTimeouts(p.FS, externalReadTimeout, externalWriteTimeout)
+}
+
+// createLocation is openLocation for a locked location that need not exist yet.
+func (s *Store) createLocation(parent IndexParent) (*indexLocation, error) {
+	if parent.kind == kindExternal {
+		fileSystem := parent.limitCalls()
+		// If the device is not mounted, the directory would be created on another one.
+		_, err := fileSystem.Stat(fileSystem.PathDir(parent.Directory))
+		if err == nil {
+			err = filesystem.CreateDirectory(fileSystem, fileSystem.PathJoin(parent.Directory, formatIndexName(s.ID())))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	l, err := s.openLocation(parent)
+	if err != nil {
+		return nil, err
+	}
+	err = l.lock()
+	if err != nil {
+		l.close()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *indexLocation) joinPath(name string) string { return l.fileSystem.PathJoin(l.directory, name) }
+
+// lock excludes a copy of the store, and RemoveAbandonedIndexes.
+func (l *indexLocation) lock() error {
+	if l.kind != kindExternal {
+		return nil
+	}
+	lock, err := l.fileSystem.Lock(l.joinPath(lockName))
+	if err == nil {
+		l.closers = append(l.closers, lock)
 	}
 	return err
+}
+
+func (l *indexLocation) close() {
+	for _, closer := range l.closers {
+		_ = closer.Close() // Nothing was written through it.
+	}
+	l.closers = nil
+}
+
+func (l *indexLocation) createEmptyDirectory(name string) error {
+	err := l.fileSystem.RemoveAll(l.joinPath(name))
+	if err != nil {
+		return err
+	}
+	return filesystem.CreateDirectory(l.fileSystem, l.joinPath(name))
+}
+
+// removeLocation removes the closed index in a location that the store no longer uses, and closes the location.
+func (s *Store) removeLocation(l *indexLocation) {
+	defer l.close()
+	if l.kind != kindLocal {
+		_ = l.fileSystem.RemoveAll(l.directory) // RemoveAbandonedIndexes repeats it.
+		return
+	}
+	// A local index would take precedence at the next opening.
+	err := s.removeLocalIndex()
+	if err != nil {
+		s.cancel(err)
+	}
+}
+
+// parentFailures records when each IndexParent.Directory last failed to hold the index.
+type parentFailures struct{ failedAt sync.Map }
+
+func (f *parentFailures) addFailure(directory string)   { f.failedAt.Store(directory, time.Now()) }
+func (f *parentFailures) clearFailure(directory string) { f.failedAt.Delete(directory) }
+
+func (f *parentFailures) hasRecentFailure(directory string) bool {
+	failedAt, hasFailed := f.failedAt.Load(directory)
+	return hasFailed && (time.Since(failedAt.(time.Time)) < locationRetryDelay)
+}
+
+func (s *Store) getLocalParent() IndexParent {
+	return IndexParent{Directory: s.options.Directory, kind: kindLocal}
+}
+
+// listAllowedParents returns the parents in which the index may be, in order of preference.
+func (s *Store) listAllowedParents() []IndexParent {
+	var parents []IndexParent
+	for _, parent := range s.options.ListIndexParents() {
+		if parent.MustEvacuate {
+			// The caller has noticed the failure, and will also report its end.
+			s.parentFailures.clearFailure(parent.Directory)
+		} else {
+			parents = append(parents, parent)
+		}
+	}
+	if !s.options.IsReadOnly {
+		local := s.getLocalParent()
+		usage, _ := s.options.FS.GetDiskUsage(s.options.Directory)
+		local.FreeBytes = usage.AvailBytes
+		parents = append(parents, local)
+	}
+	return append(parents, IndexParent{Directory: memoryDirectory, FreeBytes: maxMemoryIndexBytes, kind: kindMemory})
+}
+
+// selectParent returns the first of parents that has more than requiredBytes and no recent failure.
+func (s *Store) selectParent(parents []IndexParent, requiredBytes uint64) (IndexParent, bool) {
+	for _, parent := range parents {
+		if (parent.FreeBytes > requiredBytes) && !s.parentFailures.hasRecentFailure(parent.Directory) {
+			return parent, true
+		}
+	}
+	return IndexParent{}, false
+}
+
+// selectMoveTarget returns the parent to which the index should move now, if any.
+func (s *Store) selectMoveTarget() (IndexParent, bool) {
+	current := s.index.getDatabase()
+	kind := current.location.kind
+	isCurrent := func(parent IndexParent) bool { return parent.Directory == current.location.parent }
+	parents := s.listAllowedParents()
+	// On its own disk, an index may wait for the space that the store's deletes free.
+	isWritable := (current.getWriteError() == nil) || ((kind == kindLocal) && (current.writeCtx.Err() == nil))
+	canStay := isWritable && slices.ContainsFunc(parents, isCurrent)
+	parents = slices.DeleteFunc(parents, func(parent IndexParent) bool {
+		return isCurrent(parent) || (canStay && (parent.kind >= kind))
+	})
+	fragmentCount, storedBytes := s.index.getTotals()
+	indexBytes := fragmentCount*indexBytesPerFragment + uint64(getTableSize(int(storedBytes)))
+	// A compaction needs the same space again.
+	return s.selectParent(parents, 2*indexBytes)
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -17,11 +18,21 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 )
 
-const flashDirectory = "/flash"
+const flashDirectory, otherFlashDirectory = "/flash", "/other-flash"
+
+// listTestParents makes indexParent the only external directory that accepts an index.
+func listTestParents(fileSystem filesystem.FS, indexParent string) (parents []IndexParent) {
+	for _, directory := range []string{flashDirectory, otherFlashDirectory} {
+		parent := IndexParent{FS: fileSystem, Directory: directory, FreeBytes: 1 << 30}
+		parent.MustEvacuate = directory != indexParent
+		parents = append(parents, parent)
+	}
+	return parents
+}
 
 func openWithIndexParent(t require.TestingT, memory *filesystem.Memory, indexParent string) *Store {
 	options := newOptions(memory)
-	options.IndexParent = indexParent
+	options.ListIndexParents = func() []IndexParent { return listTestParents(memory, indexParent) }
 	store, err := Open(options)
 	require.NoError(t, err)
 	return store
@@ -49,7 +60,7 @@ func TestIndexMovesWithoutRebuildDespiteCrashAtEveryStep(t *testing.T) {
 		writeAndClose(t, memory, "", fragments...)
 		random := rand.New(rand.NewPCG(1, 2))
 		previousParent := ""
-		for _, indexParent := range []string{flashDirectory, "/other-flash", ""} {
+		for _, indexParent := range []string{flashDirectory, otherFlashDirectory, ""} {
 			crashes := make(chan *filesystem.Memory, 10_000)
 			var mutex sync.Mutex
 			memory.SetFaultHook(func(operation filesystem.Operation, _ string) error {
@@ -61,7 +72,10 @@ func TestIndexMovesWithoutRebuildDespiteCrashAtEveryStep(t *testing.T) {
 				}
 				return nil
 			})
-			require.NoError(t, openWithIndexParent(t, memory, indexParent).Close())
+			moving := openWithIndexParent(t, memory, indexParent)
+			moving.StartIndexMove()
+			synctest.Wait()
+			require.NoError(t, moving.Close())
 			memory.SetFaultHook(nil)
 			close(crashes)
 			require.Equal(t, indexParent == "", memory.GetAllocatedBytes(testDirectory+"/"+indexDirectory) > 0)
@@ -105,7 +119,7 @@ func TestExternalIndexOfAnotherHistoryIsRebuilt(t *testing.T) {
 	}
 }
 
-func TestFailedIndexDeviceCostsOnlyARebuild(t *testing.T) {
+func TestIndexLeavesAnUnwritableDeviceWithoutRebuild(t *testing.T) {
 	for _, failing := range []filesystem.Operation{
 		filesystem.OperationCreate, filesystem.OperationWrite, filesystem.OperationSync,
 	} {
@@ -122,7 +136,8 @@ func TestFailedIndexDeviceCostsOnlyARebuild(t *testing.T) {
 			})
 			writeEach(t, store, fragments[1])
 			time.Sleep(2 * checkpointDelay)
-			require.ErrorIs(t, store.Err(), ErrIndexCorrupt)
+			require.NoError(t, store.Err())
+			require.Equal(t, testDirectory, store.GetIndexParent())
 			require.NoError(t, store.Close())
 
 			store = openWithIndexParent(t, memory, flashDirectory)
@@ -134,6 +149,8 @@ func TestFailedIndexDeviceCostsOnlyARebuild(t *testing.T) {
 			memory.SetFaultHook(nil)
 			store = openWithIndexParent(t, memory, flashDirectory)
 			defer store.Close()
+			time.Sleep(2 * checkpointDelay)
+			require.True(t, wasIndexKept(store))
 			requireExactly(t, store, fragments[1:]...)
 			_, err := memory.Stat(store.joinPath(indexDirectory))
 			require.ErrorIs(t, err, fs.ErrNotExist)
@@ -189,4 +206,55 @@ func TestCopyOfAStoreDoesNotShareItsExternalIndex(t *testing.T) {
 			requireExactly(t, original, fragments[0], fragments[2])
 		})
 	}
+}
+
+func TestFullDiskKeepsItsIndexInMemoryUntilThereIsSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := filesystem.NewMemory()
+		fragments := newFragments(20, 200_000)
+		writeAndClose(t, memory, flashDirectory, fragments...)
+		require.NoError(t, errors.Join(memory.RemoveAll(flashDirectory), memory.Remove(testDirectory+"/"+reserveName)))
+		memory.SetCapacity(memory.GetAllocatedBytes("/"))
+		store := openWithIndexParent(t, memory, "")
+		defer store.Close()
+		require.Equal(t, memoryDirectory, store.GetIndexParent())
+		requireExactly(t, store, fragments...)
+		require.NoError(t, store.Delete(listIDs(fragments[1:]...)))
+		time.Sleep(locationRetryDelay)
+		store.StartIndexMove()
+		synctest.Wait()
+		require.Equal(t, testDirectory, store.GetIndexParent())
+		requireExactly(t, store, fragments[0])
+	})
+}
+
+// Simulated time would not advance during a move, so this test uses real time.
+func TestIndexMovesUnderLoad(t *testing.T) {
+	memory := filesystem.NewMemory()
+	var indexParent atomic.Value
+	indexParent.Store(testDirectory)
+	options := newOptions(memory)
+	options.ListIndexParents = func() []IndexParent { return listTestParents(memory, indexParent.Load().(string)) }
+	store, err := Open(options)
+	require.NoError(t, err)
+	defer store.Close()
+	var live []Fragment
+	for moveIndex := range 12 {
+		target := []string{flashDirectory, otherFlashDirectory, testDirectory}[moveIndex%3]
+		indexParent.Store(target)
+		for store.GetIndexParent() != target {
+			store.StartIndexMove()
+			kept := newFragment(2*len(live), 10)
+			deleted := newFragment(2*len(live)+1, 10)
+			writeEach(t, store, kept, deleted)
+			require.NoError(t, store.Delete(listIDs(deleted)))
+			live = append(live, kept)
+			ids, _, err := store.ScanFragments(nil, 1<<20)
+			require.NoError(t, err)
+			require.Equal(t, listIDs(live...), ids)
+		}
+	}
+	recovered := openWithIndexParent(t, memory.CrashClone(), "")
+	defer recovered.Close()
+	requireExactly(t, recovered, live...)
 }

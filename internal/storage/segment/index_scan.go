@@ -63,7 +63,7 @@ func (s tableScanner[Value]) scanPage(start []byte, limit int) (rows []indexRow[
 		}
 		rows, isMerged = s.mergeChanges(rows, start, next, checkpointCount)
 	}
-	s.index.database.store.scannedRowCount.Add(uint64(len(rows)))
+	s.index.store.scannedRowCount.Add(uint64(len(rows)))
 	slices.SortFunc(rows, func(a, b indexRow[Value]) int { return bytes.Compare(a.id[:], b.id[:]) })
 	if len(rows) > limit {
 		return rows[:limit], slices.Clone(rows[limit].id[:]), nil
@@ -74,7 +74,7 @@ func (s tableScanner[Value]) scanPage(start []byte, limit int) (rows []indexRow[
 // readRows is scanPage without the changes in memory.
 func (s tableScanner[Value]) readRows(start []byte, limit int) (rows []indexRow[Value], next []byte, err error) {
 	lower := append([]byte{s.keyPrefix}, start...)
-	err = s.index.database.scan(lower, []byte{s.keyPrefix + 1}, func(key, encoded []byte) (bool, error) {
+	err = s.index.getDatabase().scan(lower, []byte{s.keyPrefix + 1}, func(key, encoded []byte) (bool, error) {
 		value, isValid := s.parse(encoded)
 		if !isValid || len(key) != 1+protocol.FragmentIDSize {
 			return false, newRowError(key)

@@ -19,6 +19,10 @@ type task struct {
 
 // submit waits until the maintainer has run a task.
 func (s *Store) submit(request task) error {
+	err := s.checkWritable()
+	if err != nil {
+		return err
+	}
 	request.result = make(chan error, 1)
 	select {
 	case s.tasks <- request:
@@ -65,7 +69,6 @@ func newMaintainer(store *Store) *maintainer {
 // run returns after the committer has, because the store is closing or has failed.
 func (m *maintainer) run(committerDone <-chan struct{}) {
 	s := m.store
-	s.index.database.canWaitForSpace.Store(true)
 	m.scheduleCompaction()
 	for {
 		m.scheduleWork()
@@ -212,7 +215,7 @@ func (m *maintainer) prepareCheckpoint() (write func() error, err error) {
 			return err
 		}
 		if shouldCompact {
-			return s.index.database.compact()
+			return s.index.getDatabase().compact()
 		}
 		return nil
 	}, nil
@@ -226,8 +229,6 @@ func (m *maintainer) stop() {
 		m.waitForCheckpoint()
 	}
 	m.log.close()
-	// Pebble retries a failed flush without a delay until it is closed.
-	m.store.index.database.close()
 }
 
 func (m *maintainer) waitForCheckpoint() {

@@ -109,7 +109,7 @@ func (m *storeModel) restart(t *rapid.T) {
 		m.memory = crashed
 	}
 	if rapid.Bool().Draw(t, "is index lost") {
-		require.NoError(t, m.memory.RemoveAll(m.store.indexPath))
+		require.NoError(t, m.memory.RemoveAll(m.store.index.getDatabase().location.joinPath(indexDirectory)))
 	}
 	indexParent := rapid.SampledFrom([]string{"", flashDirectory}).Draw(t, "index parent")
 	m.store = openWithIndexParent(t, m.memory, indexParent)

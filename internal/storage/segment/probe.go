@@ -29,7 +29,7 @@ func ReadStoreID(fileSystem filesystem.FS, directory string) (uint64, error) {
 func (s *Store) ProbeDevice() {
 	s.activeSyncCount.Add(1)
 	defer s.activeSyncCount.Add(-1)
-	file, err := s.options.FS.OpenDataFile(s.joinPath(ballastName))
+	file, err := s.options.FS.OpenDataFile(s.joinPath(reserveName))
 	if err == nil {
 		err = errors.Join(file.WriteVectorAt([][]byte{zeroPage[:]}, 0), file.SyncData(), file.Close())
 	}

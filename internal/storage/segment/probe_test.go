@@ -63,7 +63,7 @@ func TestCompactionDoesNotChangeAnotherStoresIndex(t *testing.T) {
 			}
 			return nil
 		})
-		_ = store.index.database.compact()
+		_ = store.index.getDatabase().compact()
 		require.ErrorContains(t, store.Err(), "replaced")
 	})
 }

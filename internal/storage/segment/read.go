@@ -109,7 +109,7 @@ func (s *Store) readBlocks(id protocol.FragmentID, blocks BlockRange, shouldCach
 		if err == nil {
 			return found, data, nil
 		}
-		if isOutOfDescriptors(err) || isFileLost(err) {
+		if isOutOfDescriptors(err) || IsFileLost(err) {
 			return entry{}, nil, s.classifyWriteError(err)
 		}
 		offlineErr := s.checkSegment(found.segmentID)
@@ -125,11 +125,15 @@ func (s *Store) findFragment(id protocol.FragmentID, shouldCache bool) (entry, e
 	if s.ctx.Err() != nil {
 		return entry{}, s.newOfflineError()
 	}
+	isComplete := s.isRecovered.Load()
 	found, err := s.index.load(id, shouldCache)
-	if err == nil && !found.isPresent() {
-		err = protocol.Errorf(protocol.Code_NOT_FOUND, "fragment %s is not on disk %s", id, s.options.Directory)
+	switch {
+	case (err != nil) || found.isPresent():
+		return found, err
+	case !isComplete:
+		return found, s.newUnavailableError(errRebuilding)
 	}
-	return found, err
+	return found, protocol.Errorf(protocol.Code_NOT_FOUND, "fragment %s is not on disk %s", id, s.options.Directory)
 }
 
 func (s *Store) readExtent(segmentID uint32, offset, size int64, shouldCache bool) (data *buffer.Buffer, err error) {
@@ -167,7 +171,8 @@ func (s *Store) GetChecksum(id protocol.FragmentID) (uint64, error) {
 func (s *Store) Verify(id protocol.FragmentID) (size int, err error) {
 	found, data, err := s.readVerified(id, false)
 	data.Release()
-	if isCorrupt := err != nil; found.isPresent() && found.isCorrupt != isCorrupt {
+	isCorrupt := err != nil
+	if found.isPresent() && (found.isCorrupt != isCorrupt) && (s.checkWritable() == nil) {
 		if err := s.submit(task{action: func() error { return s.markCorrupt(id, found.location, isCorrupt) }}); err != nil {
 			return 0, err
 		}

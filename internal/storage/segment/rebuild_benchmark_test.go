@@ -61,7 +61,7 @@ func BenchmarkRebuild(b *testing.B) {
 		store, err := Open(options)
 		require.NoError(b, err)
 		require.EqualValues(b, *rebuildFragmentCount, store.GetStats().FragmentCount)
-		total := store.index.database.db.Metrics().Total()
+		total := store.index.getDatabase().db.Metrics().Total()
 		b.ReportMetric(float64(total.TablesSize)/1e6, "index-MB")
 		b.ReportMetric(float64(total.TableBytesFlushed+total.TableBytesCompacted)/1e6, "written-MB")
 		b.ReportMetric(float64(total.TablesFlushed+total.TablesCompacted), "written-tables")

@@ -36,8 +36,8 @@ func (m *maintainer) reclaimSegment(segmentID uint32) error {
 
 func (m *maintainer) unlinkOrPunch(segmentID uint32, garbage []location) error {
 	s := m.store
-	if err := s.Err(); err != nil {
-		return err
+	if (s.Err() != nil) || s.options.IsReadOnly {
+		return s.Err()
 	}
 	if s.index.isRemovable(segmentID) {
 		m.hasUnsyncedUnlinks = true
@@ -99,7 +99,7 @@ func (m *maintainer) planHoles(garbage []location) ([]pageRange, error) {
 }
 
 func (m *maintainer) punchHoles(segmentID uint32, holes []pageRange) error {
-	if len(holes) == 0 {
+	if (len(holes) == 0) || m.store.options.IsReadOnly {
 		return nil
 	}
 	m.punchedSegments[segmentID] = struct{}{}

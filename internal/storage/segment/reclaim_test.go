@@ -32,7 +32,7 @@ func TestDeleteReturnsAllSpace(t *testing.T) {
 		segmentIDs, err := store.listFiles(segmentsDirectory)
 		require.NoError(t, err)
 		require.Len(t, segmentIDs, 1)
-		require.Less(t, memory.GetAllocatedBytes(testDirectory), int64(ballastBytes+8*pageSize))
+		require.Less(t, memory.GetAllocatedBytes(testDirectory), int64(reserveFileBytes+8*pageSize))
 	})
 }
 

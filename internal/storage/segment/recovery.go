@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -11,21 +12,7 @@ import (
 // checkpoint, that is a rebuild from the segments. Writing resumes in a new segment.
 func (m *maintainer) recoverStore() error {
 	s, x := m.store, m.store.index
-	// After a process crash, files may exist in the page cache only.
-	for _, directory := range []string{segmentsDirectory, deletesDirectory} {
-		if err := filesystem.SyncDirectory(s.options.FS, s.joinPath(directory)); err != nil {
-			return err
-		}
-	}
-	segmentIDs, err := s.listFiles(segmentsDirectory)
-	if err != nil {
-		return err
-	}
-	err = s.removeStaleSummaries(segmentIDs)
-	if err != nil {
-		return err
-	}
-	err = s.checkSkippedSegments(segmentIDs)
+	segmentIDs, err := s.listDurableSegments()
 	if err != nil {
 		return err
 	}
@@ -39,7 +26,7 @@ func (m *maintainer) recoverStore() error {
 	lastSegmentID := x.state.Position.getSegmentID()
 	for doneCount, segmentID := range segmentIDs {
 		if x.state.IsRebuilding && (s.options.OnRebuildProgress != nil) {
-			err = s.options.OnRebuildProgress(doneCount, len(segmentIDs))
+			err = s.options.OnRebuildProgress(s, doneCount, len(segmentIDs))
 			if err != nil {
 				return err
 			}
@@ -62,14 +49,94 @@ func (m *maintainer) recoverStore() error {
 	if err != nil {
 		return err
 	}
+	err = m.removeEmptySegments(segmentIDs)
+	if err != nil {
+		return err
+	}
+	return s.finishUpgrade()
+}
+
+func (m *maintainer) removeEmptySegments(segmentIDs []uint32) error {
 	for _, segmentID := range segmentIDs {
-		if x.isRemovable(segmentID) {
-			if err := m.reclaimSegment(segmentID); err != nil {
-				return err
-			}
+		if !m.store.index.isRemovable(segmentID) {
+			continue
+		}
+		err := m.checkSegmentIsEmpty(segmentID)
+		if err == nil {
+			err = m.reclaimSegment(segmentID)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// checkSegmentIsEmpty refuses an index that lists nothing in a segment with a fragment that was never deleted.
+// The segment may have been absent during a rebuild, or been written by v0.1.0, which ignores an external index.
+func (m *maintainer) checkSegmentIsEmpty(segmentID uint32) error {
+	contents, err := m.store.readContents(newPosition(segmentID, 0))
+	if err != nil {
+		return err
+	}
+	isGarbage := map[location]bool{}
+	for _, dead := range cmp.Or(m.garbage[segmentID], &garbage{}).locations {
+		isGarbage[dead] = true
+	}
+	for _, r := range contents.records {
+		if isGarbage[r.location] {
+			continue
+		}
+		r.check = max(r.check, checkForHole)
+		isStored, err := m.store.checkRecord(r)
+		if err != nil {
+			return err
+		}
+		if isStored {
+			return fmt.Errorf("%w: it lacks fragment %s in segment %d", ErrIndexCorrupt, r.id, segmentID)
+		}
+	}
+	return nil
+}
+
+// listDurableSegments also removes the summaries that have no segment.
+func (s *Store) listDurableSegments() ([]uint32, error) {
+	if s.options.IsReadOnly {
+		return s.listFiles(segmentsDirectory)
+	}
+	// After a process crash, files may exist in the page cache only.
+	for _, directory := range []string{segmentsDirectory, deletesDirectory} {
+		err := filesystem.SyncDirectory(s.options.FS, s.joinPath(directory))
+		if err != nil {
+			return nil, err
+		}
+	}
+	segmentIDs, err := s.listFiles(segmentsDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return segmentIDs, s.removeStaleSummaries(segmentIDs)
+}
+
+// finishUpgrade removes the trace of an earlier release, once the removal of its stale summaries is durable.
+func (s *Store) finishUpgrade() error {
+	if !s.wasOpenedByEarlierRelease || s.options.IsReadOnly {
+		return nil
+	}
+	err := filesystem.SyncDirectory(s.options.FS, s.joinPath(summariesDirectory))
+	if err != nil {
+		return err
+	}
+	return s.options.FS.Remove(s.joinPath(legacyReserveName))
+}
+
+// syncBeforeReplay keeps recovery from finding what a power loss could still take back. A read-only store
+// acknowledges no write, so it may serve that too.
+func (s *Store) syncBeforeReplay(path string) error {
+	if s.options.IsReadOnly {
+		return nil
+	}
+	return filesystem.SyncAndEvict(s.options.FS, path)
 }
 
 // replayDeletes applies every delete log, and returns the highest segment ID in them.

@@ -112,6 +112,9 @@ func (m *maintainer) replayRecord(r record) error {
 // readContents uses the segment's summary and the file system's map of its holes, or else the segment's headers.
 func (s *Store) readContents(start Position) (segmentContents, error) {
 	records, hasSummary, err := s.loadSummary(start.getSegmentID())
+	if hasSummary && s.wasOpenedByEarlierRelease {
+		hasSummary, err = s.keepSummaryIfCurrent(start.getSegmentID(), records)
+	}
 	if err != nil {
 		return segmentContents{}, err
 	}
@@ -149,7 +152,7 @@ func (s *Store) listAllocatedPages(segmentID uint32) (allocated []pageRange, err
 
 func (s *Store) readHeaders(start Position) (contents segmentContents, err error) {
 	// The last commit may be in the page cache only, and a repeated write would be acknowledged from it.
-	err = filesystem.SyncAndEvict(s.options.FS, s.getFilePath(segmentsDirectory, start.getSegmentID()))
+	err = s.syncBeforeReplay(s.getFilePath(segmentsDirectory, start.getSegmentID()))
 	if err != nil {
 		return contents, err
 	}

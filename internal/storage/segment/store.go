@@ -1,10 +1,3 @@
-// Package segment stores the immutable fragments of one disk in append-only
-// segment files. docs/formats/segment.md specifies the files and their recovery.
-//
-// The committers append fragments, each to its own segment. The
-// maintainer deletes them, returns their space and checkpoints the index; it is
-// the only one that changes an existing index entry. Pages that have held a
-// visible fragment are never written again.
 package segment
 
 import (
@@ -26,11 +19,18 @@ import (
 
 const defaultSegmentBytes = 256 << 20
 
-// ErrIndexCorrupt is in the chain of Store.Err when the index failed a checksum, or its own device failed.
+// ErrIndexCorrupt is in the chain of Store.Err when the index failed a checksum or cannot be read.
 // Close then discards the index, and the next Open rebuilds it.
 var ErrIndexCorrupt = errors.New("the index is corrupt")
 
-var errClosed = errors.New("the store is closed")
+// ErrIndexDeviceFailed accompanies ErrIndexCorrupt if the index is on another device, so the store's own is intact.
+var ErrIndexDeviceFailed = errors.New("the other device that holds it has failed")
+
+var (
+	errClosed     = errors.New("the store is closed")
+	errReadOnly   = errors.New("it can only be read")
+	errRebuilding = errors.New("its index is being rebuilt")
+)
 
 // Options configures a Store.
 type Options struct {
@@ -41,16 +41,18 @@ type Options struct {
 	Logger    *slog.Logger
 	// Observer may be nil.
 	Observer WriteObserver
+	// IsReadOnly opens an existing store without a lock, a write or a sync of its directory.
+	IsReadOnly bool
 	// OnRebuildProgress, unless nil, is called before each segment of a rebuild of the index. An error fails Open.
-	OnRebuildProgress func(doneCount, segmentCount int) error
+	// The store already serves reads. It answers DISK_OFFLINE for the fragments that it has not found yet.
+	OnRebuildProgress func(store *Store, doneCount, segmentCount int) error
 	// SegmentBytes is the size at which a segment is sealed; 0 selects 256 MiB.
 	SegmentBytes int64
 	// Background limits the background I/O of a hard disk. It is nil for any other device.
 	Background *admission.TimeLimiter
-	// IndexParent, if set, is a directory on a faster device in which stores keep their indexes while it works.
-	IndexParent string
-	// An index in one of OfflineIndexParents is rebuilt without an access to it, which could block.
-	OfflineIndexParents []string
+	// ListIndexParents, unless nil, returns the directories on other devices that may hold the index, in order of
+	// preference. It must not block. An index in any other directory is moved or, by Open, rebuilt.
+	ListIndexParents func() []IndexParent
 }
 
 // Store is the fragment store of one disk. Its methods may be called
@@ -68,9 +70,11 @@ type Store struct {
 	tasks      chan task
 	// checkpointRequests wakes the maintainer.
 	checkpointRequests chan struct{}
-	// indexPath is constant once the store is open. indexLock is nil unless Options.IndexParent is usable.
-	indexPath string
-	indexLock io.Closer
+	parentFailures     *parentFailures
+	// wasOpenedByEarlierRelease is set if v0.1.0 or v0.2.0 has opened the directory since the last recovery.
+	wasOpenedByEarlierRelease bool
+	// isRecovered is set once the index lists every fragment.
+	isRecovered atomic.Bool
 	// readAheadMutex keeps the device requests of two fragments from interleaving.
 	readAheadMutex  sync.Mutex
 	activeSyncCount atomic.Int32
@@ -109,24 +113,26 @@ type Stats struct {
 func Open(options Options) (*Store, error) {
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("disk", options.Directory)
-	store, err := openStore(options)
-	if errors.Is(err, ErrIndexCorrupt) {
-		options.Logger.Warn("rebuilding the index from the segments", "error", err)
-		store, err = openStore(options)
+	if options.ListIndexParents == nil {
+		options.ListIndexParents = func() []IndexParent { return nil }
 	}
-	if errors.Is(err, ErrIndexCorrupt) && options.IndexParent != "" {
-		options.Logger.Warn("rebuilding the index on its own disk", "error", err)
-		options.IndexParent = ""
-		store, err = openStore(options)
+	failures := new(parentFailures)
+	store, err := openStore(options, failures, false)
+	// Each external parent, the store's directory and memory get one try. A last one reports that none is left.
+	remainingCount := len(options.ListIndexParents()) + 3
+	for ; errors.Is(err, ErrIndexCorrupt) && (remainingCount > 0); remainingCount-- {
+		options.Logger.Warn("rebuilding the index from the segments", "error", err)
+		store, err = openStore(options, failures, true)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open disk %s: %w", options.Directory, err)
 	}
+	failures.clearFailure(store.GetIndexParent())
 	return store, nil
 }
 
-func openStore(options Options) (*Store, error) {
-	s := &Store{options: options, tasks: make(chan task), isClosing: make(chan struct{})}
+func openStore(options Options, failures *parentFailures, mustRebuild bool) (*Store, error) {
+	s := &Store{options: options, parentFailures: failures, tasks: make(chan task), isClosing: make(chan struct{})}
 	s.checkpointRequests = make(chan struct{}, 1)
 	s.committers = newCommitterPool(s)
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
@@ -135,9 +141,9 @@ func openStore(options Options) (*Store, error) {
 	maintainer := newMaintainer(s)
 	err := s.openDirectory()
 	if err == nil {
-		err = s.openIndexAtTarget()
+		err = s.openIndex(mustRebuild)
 	}
-	if err == nil {
+	if (err == nil) && !options.IsReadOnly {
 		err = s.probeFileSystem()
 	}
 	if err == nil {
@@ -146,6 +152,10 @@ func openStore(options Options) (*Store, error) {
 	if err != nil {
 		s.cancel(err)
 		return nil, errors.Join(s.Err(), s.release())
+	}
+	s.isRecovered.Store(true)
+	if options.IsReadOnly {
+		return s, nil
 	}
 	committing, endCommitting := context.WithCancel(context.Background())
 	s.running.Go(func() {
@@ -164,7 +174,7 @@ func (s *Store) Close() (err error) {
 		hadFailed := s.Err() != nil
 		close(s.isClosing)
 		s.running.Wait()
-		if !hadFailed {
+		if !hadFailed && !errors.Is(s.Err(), errClosed) {
 			err = s.Err()
 		}
 		s.cancel(errClosed)
@@ -173,20 +183,39 @@ func (s *Store) Close() (err error) {
 	return err
 }
 
+func (s *Store) hasBegunClosing() bool {
+	select {
+	case <-s.isClosing:
+		return true
+	default:
+		return false
+	}
+}
+
+// checkWritable returns the error for a change to a store that only serves reads, or nil.
+func (s *Store) checkWritable() error {
+	switch {
+	case s.options.IsReadOnly:
+		return s.newUnavailableError(errReadOnly)
+	case !s.isRecovered.Load():
+		return s.newUnavailableError(errRebuilding)
+	}
+	return nil
+}
+
 // release closes whatever openStore opened.
 func (s *Store) release() error {
 	var err error
 	if s.index != nil {
-		s.index.database.close()
+		s.index.getDatabase().close()
+		s.index.getDatabase().location.close()
 	}
 	if errors.Is(s.Err(), ErrIndexCorrupt) {
 		err = s.discardIndex()
 	}
 	s.files.close()
-	for _, lock := range []io.Closer{s.indexLock, s.lock} {
-		if lock != nil {
-			err = errors.Join(err, lock.Close())
-		}
+	if s.lock != nil {
+		err = errors.Join(err, s.lock.Close())
 	}
 	if s.directory != nil {
 		err = errors.Join(err, s.directory.Close())
@@ -210,8 +239,10 @@ func (s *Store) fail(err error) error {
 	return s.newOfflineError()
 }
 
-func (s *Store) newOfflineError() error {
-	return protocol.Errorf(protocol.Code_DISK_OFFLINE, "disk %s is offline: %v", s.options.Directory, cmp.Or(s.Err(), errClosed))
+func (s *Store) newOfflineError() error { return s.newUnavailableError(cmp.Or(s.Err(), errClosed)) }
+
+func (s *Store) newUnavailableError(reason error) error {
+	return protocol.Errorf(protocol.Code_DISK_OFFLINE, "disk %s is offline: %v", s.options.Directory, reason)
 }
 
 func (s *Store) newFullError() error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -116,6 +117,23 @@ func (s *Store) loadSummary(segmentID uint32) (records []record, exists bool, er
 	return nil, false, s.removeSummary(segmentID)
 }
 
+// keepSummaryIfCurrent removes a summary unless a header of the segment confirms one of its records. v0.1.0 leaves
+// the summary of a segment that it unlinks, and can give the number to another segment of the same size.
+func (s *Store) keepSummaryIfCurrent(segmentID uint32, records []record) (isCurrent bool, err error) {
+	locations := make(map[protocol.FragmentID]location, len(records))
+	for _, r := range records {
+		locations[r.id] = r.location
+	}
+	err = s.scanGroups(newPosition(segmentID, 0), math.MaxUint32, func(g group) (bool, error) {
+		isCurrent = slices.ContainsFunc(g.records, func(r record) bool { return locations[r.id] == r.location })
+		return !isCurrent, nil
+	})
+	if (err != nil) || isCurrent {
+		return isCurrent, err
+	}
+	return false, s.removeSummary(segmentID)
+}
+
 // writeSummary omits the sync of the directory, since the next Open notices a missing summary.
 func (s *Store) writeSummary(segmentID uint32, encodedRecords []byte) error {
 	fileSystem := s.options.FS
@@ -146,6 +164,9 @@ func (s *Store) writeSummary(segmentID uint32, encodedRecords []byte) error {
 }
 
 func (s *Store) removeSummary(segmentID uint32) error {
+	if s.options.IsReadOnly {
+		return nil
+	}
 	return ignoreNotExist(s.options.FS.Remove(s.getFilePath(summariesDirectory, segmentID)))
 }
 

@@ -104,26 +104,31 @@ func TestScrubReplacesDamagedSummaries(t *testing.T) {
 	})
 }
 
-// v0.1.0 leaves the summary of a segment that it unlinks, and can reuse the segment's number after a rebuild.
+// reuseSegmentNumber does as v0.1.0, which leaves the summary of a segment that it unlinks, and can reuse the
+// segment's number after a rebuild. It returns the fragment in the new segment.
+func reuseSegmentNumber(t *testing.T, memory *filesystem.Memory, store *Store) Fragment {
+	fragments := newFragments(2, 1000)
+	writeEach(t, store, fragments[0])
+	require.NoError(t, errors.Join(store.Close(), store.discardIndex()))
+	summaryPath := store.getFilePath(summariesDirectory, 1)
+	staleSummary, err := filesystem.ReadFile(memory, summaryPath)
+	require.NoError(t, err)
+	require.NoError(t, memory.Remove(store.getFilePath(segmentsDirectory, 1)))
+	downgraded := openTestStore(t, memory)
+	writeEach(t, downgraded, fragments[1])
+	closeWithIndexVersion(t, downgraded, 0)
+	require.NoError(t, filesystem.ReplaceFile(memory, summaryPath, staleSummary))
+	return fragments[1]
+}
+
 func TestSummariesAreDiscardedAfterDowngrade(t *testing.T) {
 	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
-		fragments := newFragments(2, 1000)
-		writeEach(t, store, fragments[0])
-		require.NoError(t, errors.Join(store.Close(), store.discardIndex()))
-		summaryPath := store.getFilePath(summariesDirectory, 1)
-		staleSummary, err := filesystem.ReadFile(memory, summaryPath)
-		require.NoError(t, err)
-		require.NoError(t, memory.Remove(store.getFilePath(segmentsDirectory, 1)))
-		downgraded := openTestStore(t, memory)
-		writeEach(t, downgraded, fragments[1])
-		closeWithIndexVersion(t, downgraded, 0)
-		require.NoError(t, filesystem.ReplaceFile(memory, summaryPath, staleSummary))
-
+		current := reuseSegmentNumber(t, memory, store)
 		upgraded := openTestStore(t, memory)
 		require.NoError(t, errors.Join(upgraded.Close(), upgraded.discardIndex()))
 		rebuilt := openTestStore(t, memory)
 		defer rebuilt.Close()
-		requireExactly(t, rebuilt, fragments[1])
+		requireExactly(t, rebuilt, current)
 	})
 }
 
@@ -156,5 +161,19 @@ func FuzzSummary(f *testing.F) {
 			}
 			require.Len(t, encoded, len(input))
 		}
+	})
+}
+
+func TestStaleSummaryIsDiscardedAfterDowngradeAndLostIndex(t *testing.T) {
+	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		current := reuseSegmentNumber(t, memory, store)
+		require.NoError(t, store.discardIndex())
+		legacyPath := store.joinPath(legacyReserveName)
+		require.NoError(t, filesystem.ReplaceFile(memory, legacyPath, make([]byte, reserveFileBytes)))
+		rebuilt := openTestStore(t, memory)
+		defer rebuilt.Close()
+		requireExactly(t, rebuilt, current)
+		_, err := memory.Stat(legacyPath)
+		require.True(t, filesystem.IsMissing(err))
 	})
 }

@@ -148,20 +148,20 @@ func (x *index) getUnconfirmedSince(id protocol.FragmentID) (Uptime, error) {
 	if isKnown {
 		return since, nil
 	}
-	since, _, err := readRow(x.database, unconfirmedKeyPrefix, id, parseUptime)
+	since, _, err := readRow(x.getDatabase(), unconfirmedKeyPrefix, id, parseUptime)
 	return since, err
 }
 
 // upgradeVersion builds the unconfirmed table of a version 0 index from its ConfirmedPosition, in one sequential
 // scan. It runs before anything else uses the index, and can be repeated after a crash.
 func (x *index) upgradeVersion() error {
-	if x.state.Version == indexVersion {
+	if (x.state.Version == indexVersion) || x.store.options.IsReadOnly {
 		return nil
 	}
 	isNew := x.state.Position == 0
 	if !isNew {
 		// v0.1.0 may have reused the number of a segment that has a summary.
-		err := x.database.store.removeStaleSummaries(nil)
+		err := x.store.removeStaleSummaries(nil)
 		if err != nil {
 			return err
 		}

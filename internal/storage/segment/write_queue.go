@@ -45,6 +45,9 @@ func (r *writeRequest) getPaddedSize() int { return int(countPages(int64(len(r.D
 func (s *Store) Write(fragment Fragment, done func(error)) {
 	err := validateFragment(fragment)
 	if err == nil {
+		err = s.checkWritable()
+	}
+	if err == nil {
 		err = s.committers.enqueue(writeRequest{Fragment: fragment, done: done, enqueueTime: time.Now()})
 	}
 	if err != nil {

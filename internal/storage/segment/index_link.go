@@ -1,0 +1,76 @@
+package segment
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+)
+
+// An index is local, in the store's directory, or external, on another device. Either device may be lost, or be
+// replaced by an old copy, without the other. So a store accepts an external index only at a checkpoint that its
+// link file names. A local index takes precedence over the link, which makes each move atomic.
+
+const indexLinkVersion = 1
+
+// indexLink is the contents of the link file.
+type indexLink struct {
+	Version   int    `json:"version"`
+	Directory string `json:"directory"`
+	// CheckpointIDs holds the latest checkpoint that was begun, and the one before it.
+	CheckpointIDs []uint64 `json:"checkpoint_ids"`
+}
+
+// readIndexLink returns a nil link if it is missing or damaged, or names a parent that Options.ListIndexParents lacks.
+func (s *Store) readIndexLink() (*indexLink, IndexParent, error) {
+	var link indexLink
+	contents, _ := filesystem.ReadFile(s.options.FS, s.joinPath(indexLinkName))
+	isIntact := json.Unmarshal(contents, &link) == nil
+	if isIntact && (link.Version > indexLinkVersion) {
+		return nil, IndexParent{}, fmt.Errorf("%s has version %d, and this program supports versions up to %d",
+			indexLinkName, link.Version, indexLinkVersion)
+	}
+	for _, parent := range s.options.ListIndexParents() {
+		path := parent.FS.PathJoin(parent.Directory, formatIndexName(s.ID()), indexDirectory)
+		if isIntact && (link.Directory == path) {
+			return &link, parent, nil
+		}
+	}
+	return nil, IndexParent{}, nil
+}
+
+// checkCheckpoint accepts any checkpoint if l is nil.
+func (l *indexLink) checkCheckpoint(checkpointID uint64) error {
+	if l != nil && !slices.Contains(l.CheckpointIDs, checkpointID) {
+		return fmt.Errorf("%w: %s is at checkpoint %x, expected one of %x",
+			ErrIndexCorrupt, l.Directory, checkpointID, l.CheckpointIDs)
+	}
+	return nil
+}
+
+// writeIndexLink must precede the commit of frozen to location. A read-only store leaves its index without a link.
+func (s *Store) writeIndexLink(location *indexLocation, frozen checkpoint) error {
+	if (location.kind != kindExternal) || s.options.IsReadOnly {
+		return nil
+	}
+	contents, err := json.Marshal(indexLink{
+		Version: indexLinkVersion, Directory: location.joinPath(indexDirectory),
+		CheckpointIDs: []uint64{frozen.previousID, frozen.state.CheckpointID},
+	})
+	if err != nil {
+		return err
+	}
+	return filesystem.ReplaceFile(s.options.FS, s.joinPath(indexLinkName), contents)
+}
+
+func (s *Store) removeIndexLink() error {
+	_, err := s.options.FS.Stat(s.joinPath(indexLinkName))
+	if err == nil {
+		err = s.options.FS.Remove(s.joinPath(indexLinkName))
+	}
+	if err != nil {
+		return ignoreNotExist(err)
+	}
+	return filesystem.SyncDirectory(s.options.FS, s.options.Directory)
+}
