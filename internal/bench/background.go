@@ -16,7 +16,7 @@ const (
 	defaultBulkBytes   = 8 << 20
 )
 
-// backgroundLoad is the pollers and the bulk jobs that run beside one phase of a workload.
+// backgroundLoad is the pollers, the watchers and the bulk jobs that run beside one phase of a workload.
 // Their operations are verified and reported, but are not part of the workload's rate.
 type backgroundLoad struct {
 	workers []*worker
@@ -42,6 +42,7 @@ func (g *generator) startBackgroundLoad() *backgroundLoad {
 			startWorker(job, (*worker).transferBulkObjects)
 		}
 	}
+	g.startWatchers(startWorker)
 	return load
 }
 

@@ -18,12 +18,13 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
-// openClients opens this generator's clients of the workload, the pollers and the bulk jobs. The bucket must exist.
+// openClients opens this generator's clients of the workload and of the background load. The bucket must exist.
 // The caller calls closeClients, also after an error.
 func (g *generator) openClients() error {
 	clientCount := g.CountOwnClients()
 	pollerCount := g.getShare(g.PollerCount)
-	g.accessKeys = make([]admin.Key, clientCount+pollerCount+g.getShare(g.BulkJobCount))
+	watcherCount := g.getShare(g.WatcherCount)
+	g.accessKeys = make([]admin.Key, clientCount+pollerCount+watcherCount+g.getShare(g.BulkJobCount))
 	if g.HasKeyPerClient {
 		g.announcePhase("creating the access keys")
 		err := g.forEachAccessKey(g.ctx, g.createAccessKey)
@@ -41,6 +42,8 @@ func (g *generator) openClients() error {
 			g.stores = append(g.stores, opened)
 		case clientIndex < clientCount+pollerCount:
 			g.pollerStores = append(g.pollerStores, opened)
+		case clientIndex < clientCount+pollerCount+watcherCount:
+			g.watcherStores = append(g.watcherStores, opened)
 		default:
 			g.bulkStores = append(g.bulkStores, opened)
 		}
@@ -51,7 +54,7 @@ func (g *generator) openClients() error {
 
 // closeClients also revokes the access keys that openClients created, even if the run was cancelled.
 func (g *generator) closeClients() {
-	for _, opened := range slices.Concat(g.stores, g.pollerStores, g.bulkStores) {
+	for _, opened := range slices.Concat(g.stores, g.pollerStores, g.watcherStores, g.bulkStores) {
 		opened.close()
 	}
 	g.accessKeys = slices.DeleteFunc(g.accessKeys, func(key admin.Key) bool { return key.ID == "" })

@@ -92,3 +92,24 @@ func TestPollersAndBulkJobsAreReportedApartFromTheWorkload(t *testing.T) {
 		require.Zero(t, result.OpsPerSecond)
 	})
 }
+
+func TestEachWatcherRecordsEachManifestOfItsPrefix(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := Options{
+			Workload: "peak", Duration: 3 * time.Second, Rate: 1, WatchPrefixCount: 2, WatchInterval: time.Second,
+		}
+		require.NoError(t, options.Complete())
+		g := newGenerator(t.Context(), options)
+		shared := nativeStore{client: simcluster.Start(t, nil).NewClient("generator"), bucket: options.Bucket}
+		require.NoError(t, shared.createBucket(t.Context()))
+		g.stores = []store{shared}
+		g.cumulativeWeights = computeCumulativeWeights(len(g.stores), 0)
+		g.watcherStores = []store{shared, shared, shared, shared}
+		require.NoError(t, g.measure(0, options.Duration, func(*worker) bool { return true }))
+
+		result := Summarize(options, []*Report{g.report})
+		require.Zero(t, result.ErrorCount+result.ViolationCount)
+		require.EqualValues(t, 2*3, result.Operations["watched_put"].Count)
+		require.EqualValues(t, 4*3, result.Operations["watch_event"].Count)
+	})
+}

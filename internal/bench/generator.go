@@ -17,9 +17,9 @@ type generator struct {
 	// control has the configured credentials. It manages the bucket and carries the generators' messages.
 	control store
 	// stores holds the clients of the workload, and cumulativeWeights their shares of its operations.
-	stores                   []store
-	cumulativeWeights        []float64
-	pollerStores, bulkStores []store
+	stores                                  []store
+	cumulativeWeights                       []float64
+	pollerStores, watcherStores, bulkStores []store
 	// accessKeys has an element for each client, which is the zero value without HasKeyPerClient.
 	accessKeys []admin.Key
 	// origin anchors the monotonic clock to the wall clock.

@@ -42,6 +42,10 @@ type Options struct {
 	// PollerCount and BulkJobCount add clients beside the workload. A bulk job transfers objects of BulkSize.
 	PollerCount, BulkJobCount int
 	BulkSize                  config.ByteCount
+	// WatcherCount further clients watch WatchPrefixCount prefixes, by default one each.
+	// Each prefix gets a manifest every WatchInterval.
+	WatcherCount, WatchPrefixCount int
+	WatchInterval                  time.Duration
 
 	KeyCount int
 	Size     config.ByteCount
@@ -142,6 +146,11 @@ func (o *Options) Complete() error {
 	case (min(o.PollerCount, o.BulkJobCount) < 0) || (max(o.PollerCount, o.BulkJobCount) > maxConcurrency):
 		return fmt.Errorf("pollers is %d and bulk-jobs %d, expected 0 to %d",
 			o.PollerCount, o.BulkJobCount, maxConcurrency)
+	case (min(o.WatcherCount, o.WatchPrefixCount) < 0) || (o.WatcherCount > maxConcurrency) || (o.WatchInterval < 0):
+		return fmt.Errorf("watchers must be 0 to %d; watch-prefixes and watch-interval must not be negative",
+			maxConcurrency)
+	case (o.WatcherCount > 0) && (len(o.S3.Endpoints) > 0):
+		return errors.New("S3 has no watch, so watchers cannot be used with s3-endpoints")
 	case (o.BulkSize < payload.HeaderSize) || (o.BulkSize > client.MaxObjectBytes):
 		return fmt.Errorf("bulk-size is %d, expected %d to %d bytes",
 			o.BulkSize, payload.HeaderSize, int64(client.MaxObjectBytes))
@@ -160,6 +169,8 @@ func (o *Options) applyDefaults(selected workload) {
 	o.GeneratorCount = cmp.Or(o.GeneratorCount, 1)
 	o.KeyCount = cmp.Or(o.KeyCount, selected.keyCount)
 	o.Size = cmp.Or(o.Size, selected.size)
+	o.WatchPrefixCount = cmp.Or(o.WatchPrefixCount, o.WatcherCount)
+	o.WatchInterval = cmp.Or(o.WatchInterval, defaultWatchInterval)
 	o.BulkSize = cmp.Or(o.BulkSize, defaultBulkBytes)
 	if o.isOpenLoop() && (o.Workload != "publish") {
 		selected.concurrency = o.computeOpenLoopConcurrency()

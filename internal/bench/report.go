@@ -27,6 +27,9 @@ const (
 	kindPoll
 	kindBulkPut
 	kindBulkGet
+	kindWatchedPut
+	// kindWatchEvent runs from the start of a kindWatchedPut to its event at one watcher.
+	kindWatchEvent
 	// kindSend is the generator's own delay in an open loop, from the intended to the actual start.
 	kindSend
 	kindRefused
@@ -37,7 +40,7 @@ const (
 var kindNames = [kindCount]string{
 	"put", "get", "large_put", "large_get", "stat", "list", "delete",
 	"cleanup_delete", "abandoned_put", "lost_put", "racer_get", "wake", "poll", "bulk_put", "bulk_get",
-	"send", "refused", "failed",
+	"watched_put", "watch_event", "send", "refused", "failed",
 }
 
 func (k operationKind) isCounted() bool { return k < kindCleanupDelete }

@@ -66,6 +66,9 @@ func (b *benchCommand) addFlags(flags *pflag.FlagSet) {
 		"create an access key for each client, poller and bulk job, and revoke it afterwards")
 	flags.Float64Var(&options.ClientSkew, "client-skew", 0,
 		"Zipf exponent of the clients' rates within each generator, such as 1 (default: equal rates)")
+	flags.IntVar(&options.WatcherCount, "watchers", 0, "further clients that each watch a prefix for manifests")
+	flags.IntVar(&options.WatchPrefixCount, "watch-prefixes", 0, "prefixes that the watchers share (default: one each)")
+	flags.DurationVar(&options.WatchInterval, "watch-interval", 0, "time between a prefix's manifests (default 10s)")
 	flags.IntVar(&options.PollerCount, "pollers", 0, "further clients that each poll for a manifest once a second")
 	flags.IntVar(&options.BulkJobCount, "bulk-jobs", 0, "further clients that each keep 8 large transfers in flight")
 	flags.Var(&options.BulkSize, "bulk-size", "object size of the bulk jobs (default 8MiB)")
