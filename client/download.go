@@ -6,8 +6,12 @@ import (
 	"fmt"
 	"io"
 	"os"
-
-	"github.com/zeebo/xxh3"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/localfile"
@@ -17,16 +21,25 @@ import (
 type DownloadOptions struct {
 	// Wait makes Download wait until the manifest exists.
 	Wait bool
+	// WaitTimeout, if positive, implies Wait and bounds it. The error then matches context.DeadlineExceeded.
+	WaitTimeout time.Duration
+	// Include, unless empty, selects the entries that match one of these globs; see PublishOptions.Exclude.
+	// If none does, the error is ErrNotFound.
+	Include []string
 	// Concurrency and Progress are as in PublishOptions.
 	Concurrency int
 	Progress    func(Progress)
 }
 
-// Download fills directory with exactly the content that PREFIX/manifest.json describes,
-// or fails with an error that names the file, and leaves nothing.
+// Download fills directory with exactly the entries that PREFIX/manifest.json describes, or fails with an error that
+// names the file, and adds none. The result's Manifest holds the selected entries. It writes nothing
+// outside directory and its own hidden staging directory, whatever the manifest says.
 //
 // The directory must be absent or empty. An absent one appears atomically. An existing one keeps
 // its inode and its access rights, and receives its entries once all of them are complete and durable.
+//
+// If ctx ends, the cluster is unavailable or the process dies, the staging directory
+// remains, and the next call for the same directory on the same host continues it.
 func (c *Client) Download(
 	ctx context.Context, bucket, prefix, directory string, options DownloadOptions,
 ) (RunInfo, error) {
@@ -34,86 +47,177 @@ func (c *Client) Download(
 	if err != nil {
 		return RunInfo{}, wrapError("download", bucket, prefix, convertLocalError(ctx, err))
 	}
-	run.TransferredCount = len(run.Manifest.Files)
 	return run, nil
 }
 
 func (c *Client) downloadRun(
 	ctx context.Context, bucket, prefix, directory string, options DownloadOptions,
 ) (RunInfo, error) {
+	include, err := parseGlobs(options.Include)
+	if err != nil {
+		return RunInfo{}, err
+	}
 	if err := localfile.CheckEmpty(directory); err != nil {
 		return RunInfo{}, err
 	}
-	if options.Wait {
-		if _, err := c.Wait(ctx, bucket, joinKey(prefix, ManifestName), 0); err != nil {
+	if options.Wait || options.WaitTimeout > 0 {
+		if err := c.waitForManifest(ctx, bucket, prefix, options.WaitTimeout); err != nil {
 			return RunInfo{}, err
 		}
 	}
+	run, err := c.readSelectedEntries(ctx, bucket, prefix, include, nil)
+	if err != nil {
+		return RunInfo{}, err
+	}
+	if err := checkLocalNames(run.Manifest); err != nil {
+		return RunInfo{}, err
+	}
+	d := &download{client: c, bucket: bucket, prefix: prefix}
+	err = localfile.WriteDirectory(ctx, directory, localfile.Content{
+		Layout:      buildLayout(run.Manifest),
+		IsTransient: func(err error) bool { return isTransient(convertLocalError(ctx, err)) },
+		WriteFiles: func(tree *localfile.Tree) error {
+			d.tree = tree
+			return processFiles(ctx, run.Manifest.Files, options.Concurrency, options.Progress, d.downloadFile)
+		},
+	})
+	run.TransferredCount = int(d.transferredCount.Load())
+	return run, err
+}
+
+func isTransient(err error) bool {
+	return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrUnreadable) || errors.Is(err, ErrClosed) ||
+		errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+}
+
+func (c *Client) waitForManifest(parent context.Context, bucket, prefix string, timeout time.Duration) error {
+	ctx := parent
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(parent, timeout)
+		defer cancel()
+	}
+	_, err := c.Wait(ctx, bucket, joinKey(prefix, ManifestName), 0)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() != nil && parent.Err() == nil {
+		// Not ErrNotFound: an unreachable shard also ends in a timeout.
+		return fmt.Errorf("no manifest was seen within %s: %w", timeout, context.DeadlineExceeded)
+	}
+	return err
+}
+
+// readSelectedEntries is readManifest followed by selectEntries. It fails if include selects nothing.
+func (c *Client) readSelectedEntries(
+	ctx context.Context, bucket, prefix string, include, exclude globSet,
+) (RunInfo, error) {
 	run, err := c.readManifest(ctx, bucket, prefix)
 	if err != nil {
 		return RunInfo{}, err
 	}
-	return run, localfile.WriteDirectory(directory, func(tree *localfile.Tree) error {
-		downloadFile := func(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
-			key := joinKey(prefix, file.Path)
-			return wrapError("download", bucket, key, c.downloadFile(ctx, bucket, key, tree, *file, addBytes))
-		}
-		return processFiles(ctx, run.Manifest.Files, options.Concurrency, options.Progress, downloadFile)
-	})
+	selected := run.Manifest.selectEntries(include, exclude)
+	if len(include) > 0 && selected.countEntries() == 0 {
+		return RunInfo{}, fmt.Errorf("%w: no entry of the run matches %q", ErrNotFound, include)
+	}
+	return newRunInfo(selected, run.ManifestInfo), nil
 }
 
-// downloadFile creates nothing before it has found the object, so a manifest alone cannot fill a disk with directories.
-func (c *Client) downloadFile(
-	ctx context.Context, bucket, key string, tree *localfile.Tree, file ManifestFile, addBytes func(int64),
-) error {
-	content, err := c.openRunFile(ctx, bucket, key, file)
-	if errors.Is(err, ErrNotFound) {
-		return fmt.Errorf("%w: version %d was deleted: %w", ErrVersionChanged, file.Version, ErrNotFound)
+// checkLocalNames fails if this operating system reserves or would alter a name, as Windows does with "a:b" or "a.".
+func checkLocalNames(manifest Manifest) error {
+	var list problemList
+	for localPath := range manifest.listEntries() {
+		_, err := filepath.Localize(strings.ToValidUTF8(localPath, "_"))
+		if err != nil || (runtime.GOOS == "windows" && invalidWindowsPathPattern.MatchString(localPath)) {
+			list.addProblem(localPath, errors.New("it is not a valid path on "+runtime.GOOS))
+		}
+		if localfile.IsReservedPath(localPath) {
+			list.addProblem(localPath, errReservedPath)
+		}
 	}
+	return newRunError(ErrInvalidArgument, "nothing was downloaded, because of these entries", list.problems)
+}
+
+// invalidWindowsPathPattern matches what filepath.Localize accepts although Windows cannot create it.
+var invalidWindowsPathPattern = regexp.MustCompile(`[<>"|?*\x01-\x1f]|[. ](/|$)`)
+
+// buildLayout requires a manifest that decodeManifest has validated.
+func buildLayout(manifest Manifest) localfile.Layout {
+	layout := localfile.Layout{
+		Files:       make(map[string]localfile.Attributes, len(manifest.Files)),
+		Directories: map[string]localfile.Attributes{},
+		LinkTargets: map[string]string{},
+	}
+	for _, file := range manifest.Files {
+		layout.Files[file.GetLocalPath()], _ = file.convertAttributes()
+	}
+	for _, directory := range manifest.Directories {
+		layout.Directories[directory.GetLocalPath()], _ = directory.convertAttributes()
+	}
+	for _, link := range manifest.Links {
+		layout.LinkTargets[link.GetLocalPath()] = link.GetLocalTarget()
+	}
+	return layout
+}
+
+// download is the state of one Download call.
+type download struct {
+	client           *Client
+	bucket, prefix   string
+	tree             *localfile.Tree
+	transferredCount atomic.Int64
+}
+
+func (d *download) downloadFile(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
+	key := joinKey(d.prefix, file.Path)
+	err := d.tree.WriteFile(file.GetLocalPath(), func(output *os.File, isPartial bool) error {
+		if isPartial {
+			err := d.resumeFile(ctx, key, *file, output, addBytes)
+			if !errors.Is(err, errContentDiffers) {
+				return err
+			}
+			if err := discardContent(output, addBytes); err != nil {
+				return err
+			}
+		}
+		return d.fetchRemainder(ctx, key, newContentVerifier(*file, DigestSelection{}), output, addBytes)
+	})
+	return wrapError("download", d.bucket, key, err)
+}
+
+// resumeFile hashes what output holds, and appends the rest. It fails with errContentDiffers if the result is wrong.
+func (d *download) resumeFile(
+	ctx context.Context, key string, file ManifestFile, output *os.File, addBytes func(int64),
+) error {
+	verifier := newContentVerifier(file, DigestSelection{})
+	if err := copyUntilDone(ctx, progressWriter{verifier, addBytes}, output); err != nil {
+		return err
+	}
+	if verifier.offset >= file.Size {
+		return verifier.checkContent()
+	}
+	return d.fetchRemainder(ctx, key, verifier, output, addBytes)
+}
+
+// fetchRemainder writes the content after verifier.offset to output.
+func (d *download) fetchRemainder(
+	ctx context.Context, key string, verifier *contentVerifier, output *os.File, addBytes func(int64),
+) error {
+	err := localfile.WriteWithWriteback(output, func(writer io.Writer) error {
+		return d.client.readRunFile(ctx, d.bucket, key, verifier, progressWriter{writer, addBytes})
+	})
+	if err == nil {
+		d.transferredCount.Add(1)
+	}
+	return err
+}
+
+// discardContent empties output, and takes back the progress up to its offset.
+func discardContent(output *os.File, addBytes func(int64)) error {
+	offset, err := output.Seek(0, io.SeekCurrent)
 	if err != nil {
 		return err
 	}
-	defer content.reader.Close()
-	return tree.WriteFile(file.Path, func(output *os.File) error { return copyToFile(output, content, addBytes) })
-}
-
-// runFileReader reads an object, of any version, that must have the content of a manifest entry.
-// A difference is ErrVersionChanged, from openRunFile or at the end of WriteTo.
-type runFileReader struct {
-	reader   *Reader
-	expected ManifestFile
-}
-
-func (c *Client) openRunFile(ctx context.Context, bucket, key string, expected ManifestFile) (runFileReader, error) {
-	reader, err := c.Get(ctx, bucket, key, GetOptions{})
-	if err != nil {
-		return runFileReader{}, err
+	addBytes(-offset)
+	if _, err := output.Seek(0, io.SeekStart); err != nil {
+		return err
 	}
-	content := runFileReader{reader: reader, expected: expected}
-	info := reader.Info()
-	if info.Size != expected.Size || (info.PartCount == 0 && info.Checksum != expected.Checksum) {
-		_ = reader.Close()
-		return runFileReader{}, content.newMismatchError(info.Checksum)
-	}
-	return content, nil
-}
-
-func (r runFileReader) WriteTo(writer io.Writer) (int64, error) {
-	if r.reader.Info().Checksum == r.expected.Checksum {
-		return r.reader.WriteTo(writer)
-	}
-	// The checksum of a multipart object, such as an S3 tool's copy, is not that of its content.
-	hasher := xxh3.New()
-	writtenCount, err := r.reader.WriteTo(io.MultiWriter(writer, hasher))
-	checksum := Checksum(hasher.Sum128().Bytes())
-	if err == nil && checksum != r.expected.Checksum {
-		err = r.newMismatchError(checksum)
-	}
-	return writtenCount, err
-}
-
-func (r runFileReader) newMismatchError(checksum Checksum) error {
-	info := r.reader.Info()
-	return fmt.Errorf("%w: version %d has size %d and checksum %s, expected %d and %s",
-		ErrVersionChanged, info.Version, info.Size, checksum, r.expected.Size, r.expected.Checksum)
+	return output.Truncate(0)
 }

@@ -29,12 +29,16 @@ type fileSource struct {
 	// while a write could still leave the timestamps unchanged.
 	earlyHasher xxh3.Hasher
 	earlyBytes  int64
+	// digester has all that was read.
+	digester        digester
+	digestSelection DigestSelection
 }
 
 // newFileSource returns nil unless source is a regular file.
 func newFileSource(source io.Reader) (*fileSource, error) {
 	if existing, isFileSource := source.(*fileSource); isFileSource {
-		return &fileSource{File: existing.File, initial: existing.initial, startOffset: existing.startOffset}, nil
+		existing.resetHashes()
+		return existing, nil
 	}
 	file, isFile := source.(*os.File)
 	if !isFile {
@@ -49,9 +53,17 @@ func newFileSource(source io.Reader) (*fileSource, error) {
 	return &fileSource{File: file, initial: localfile.GetState(file, info), startOffset: startOffset}, nil
 }
 
+// resetHashes precedes each pass over the content.
+func (s *fileSource) resetHashes() {
+	s.earlyHasher.Reset()
+	s.earlyBytes = 0
+	s.digester = newDigester(s.digestSelection)
+}
+
 func (s *fileSource) Read(destination []byte) (int, error) {
 	isEarly := time.Now().Before(s.initial.GetConclusiveTime())
 	readCount, err := s.File.Read(destination)
+	_, _ = s.digester.Write(destination[:readCount])
 	if isEarly {
 		_, _ = s.earlyHasher.Write(destination[:readCount]) // It never fails.
 		s.earlyBytes += int64(readCount)
@@ -59,7 +71,7 @@ func (s *fileSource) Read(destination []byte) (int, error) {
 	return readCount, err
 }
 
-func newFileChangedError(path string) error { return fmt.Errorf("%s: %w", path, ErrFileChanged) }
+func newFileChangedError(path string) error { return fmt.Errorf("%q: %w", path, ErrFileChanged) }
 
 // checkState fails with ErrFileChanged if the size or the modification time has changed.
 func (s *fileSource) checkState() (localfile.State, error) {
@@ -108,35 +120,24 @@ func (s *fileSource) verifyUnchanged(ctx context.Context, readChecksum Checksum)
 }
 
 func computeChecksum(ctx context.Context, source io.Reader) (Checksum, error) {
-	block := buffer.Get(hashBufferBytes)
-	defer block.Release()
 	hasher := xxh3.New()
-	for ctx.Err() == nil {
-		readCount, err := source.Read(block.Bytes)
-		_, _ = hasher.Write(block.Bytes[:readCount]) // It never fails.
-		if errors.Is(err, io.EOF) {
-			return hasher.Sum128().Bytes(), nil
-		}
-		if err != nil {
-			return Checksum{}, err
-		}
-	}
-	return Checksum{}, convertError(ctx, ctx.Err(), ErrUnavailable)
+	err := copyUntilDone(ctx, hasher, source)
+	return hasher.Sum128().Bytes(), err
 }
 
-// hasFileContent reports whether the regular file at path has the size and the checksum of expected.
-func hasFileContent(ctx context.Context, path string, expected ManifestFile) (isEqual bool, err error) {
-	err = localfile.UseFile(ctx, path, os.O_RDONLY, func(file *os.File) error {
-		source, err := newFileSource(file)
-		if source == nil || source.initial.Size != expected.Size {
+// copyUntilDone is io.Copy that stops at the end of ctx.
+func copyUntilDone(ctx context.Context, destination io.Writer, source io.Reader) error {
+	block := buffer.Get(hashBufferBytes)
+	defer block.Release()
+	for ctx.Err() == nil {
+		readCount, readErr := source.Read(block.Bytes)
+		_, err := destination.Write(block.Bytes[:readCount])
+		if err != nil || errors.Is(readErr, io.EOF) {
 			return err
 		}
-		checksum, err := computeChecksum(ctx, source)
-		if err != nil {
-			return err
+		if readErr != nil {
+			return readErr
 		}
-		isEqual = checksum == expected.Checksum
-		return source.verifyUnchanged(ctx, checksum)
-	})
-	return isEqual, convertLocalError(ctx, err)
+	}
+	return convertError(ctx, ctx.Err(), ErrUnavailable)
 }

@@ -7,8 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"path/filepath"
-	"slices"
+	"path"
 	"strings"
 )
 
@@ -42,12 +41,14 @@ type manifestDecoder struct {
 	input    *boundedReader
 	decoder  *json.Decoder
 	manifest Manifest
+	// entryTypes holds the entries of all lists, by local path.
+	entryTypes map[string]entryType
 }
 
 // decodeManifest reads source to its end. It returns the error of source, or ErrInvalidManifest.
 func decodeManifest(source io.Reader) (Manifest, error) {
 	input := &boundedReader{source: source}
-	d := &manifestDecoder{input: input, decoder: json.NewDecoder(input)}
+	d := &manifestDecoder{input: input, decoder: json.NewDecoder(input), entryTypes: map[string]entryType{}}
 	err := d.decodeDocument()
 	if input.sourceErr != nil {
 		return Manifest{}, input.sourceErr
@@ -98,7 +99,7 @@ func (d *manifestDecoder) decodeDocument() error {
 	if d.manifest.Files == nil {
 		return errors.New(`the field "files" is missing`)
 	}
-	return checkPathConflicts(d.manifest.Files)
+	return d.checkParents()
 }
 
 func (d *manifestDecoder) decodeField() error {
@@ -114,74 +115,119 @@ func (d *manifestDecoder) decodeField() error {
 		// It is checked at once, because the entries of another version may not decode.
 		return d.checkFormatVersion()
 	case "files":
-		return d.decodeFiles()
+		return decodeEntries(d, typeFile, &d.manifest.Files)
+	case "directories":
+		return decodeEntries(d, typeDirectory, &d.manifest.Directories)
+	case "links":
+		return decodeEntries(d, typeLink, &d.manifest.Links)
 	default:
 		return d.decoder.Decode(new(json.RawMessage))
 	}
 }
 
 func (d *manifestDecoder) checkFormatVersion() error {
-	if d.manifest.FormatVersion != manifestFormatVersion {
-		return fmt.Errorf("format_version is %d, expected %d", d.manifest.FormatVersion, manifestFormatVersion)
+	version := d.manifest.FormatVersion
+	if version != baseFormatVersion && version != extendedFormatVersion {
+		return fmt.Errorf("format_version is %d, expected %d or %d", version, baseFormatVersion, extendedFormatVersion)
 	}
 	return nil
 }
 
-func (d *manifestDecoder) decodeFiles() error {
-	if d.manifest.Files != nil {
-		return errors.New(`the field "files" is repeated`)
+// manifestEntry is an element of one of a manifest's lists.
+type manifestEntry interface {
+	GetLocalPath() string
+	getEncodedPath() string
+	validateEntry() error
+}
+
+func (f ManifestFile) getEncodedPath() string      { return f.Path }
+func (d ManifestDirectory) getEncodedPath() string { return d.Path }
+func (l ManifestLink) getEncodedPath() string      { return l.Path }
+
+func decodeEntries[Entry manifestEntry](d *manifestDecoder, listType entryType, entries *[]Entry) error {
+	if *entries != nil {
+		return fmt.Errorf("the %s list is repeated", listType)
 	}
-	d.manifest.Files = []ManifestFile{}
+	*entries = []Entry{}
 	if err := d.consumeDelimiter('['); err != nil {
 		return err
 	}
 	previousPath := ""
 	d.startElement()
 	for d.decoder.More() {
-		if len(d.manifest.Files) == maxManifestFileCount {
-			return fmt.Errorf("it exceeds the limit of %d files", maxManifestFileCount)
+		if len(d.entryTypes) == maxManifestEntryCount {
+			return fmt.Errorf("it exceeds the limit of %d entries", maxManifestEntryCount)
 		}
-		var file ManifestFile
-		if err := d.decoder.Decode(&file); err != nil {
+		var entry Entry
+		if err := d.decoder.Decode(&entry); err != nil {
 			return err
 		}
-		if err := validateManifestFile(file, previousPath); err != nil {
-			return err
+		encodedPath := entry.getEncodedPath()
+		if err := entry.validateEntry(); err != nil {
+			return fmt.Errorf("path %.200q: %w", encodedPath, err)
 		}
-		d.manifest.Files = append(d.manifest.Files, file)
-		previousPath = file.Path
+		if encodedPath <= previousPath || d.entryTypes[entry.GetLocalPath()] != "" {
+			return fmt.Errorf("path %.200q is repeated or out of order", encodedPath)
+		}
+		d.entryTypes[entry.GetLocalPath()] = listType
+		*entries = append(*entries, entry)
+		previousPath = encodedPath
 		d.startElement()
 	}
 	return d.consumeDelimiter(']')
 }
 
-func validateManifestFile(file ManifestFile, previousPath string) error {
-	path := file.Path
-	switch {
-	case len(path) > MaxKeyBytes:
-		return fmt.Errorf("path %.200q has %d bytes, the limit is %d", path, len(path), MaxKeyBytes)
-	case !fs.ValidPath(path) || path == "." || !filepath.IsLocal(path) || strings.ContainsRune(path, 0):
-		return fmt.Errorf("path %.200q is not a clean relative path inside the run", path)
-	case path <= previousPath:
-		return fmt.Errorf("path %.200q is repeated or out of order", path)
-	case file.Version == 0 || file.Size < 0 || file.Size > MaxObjectBytes:
-		return fmt.Errorf("path %.200q has version %d and size %d", path, file.Version, file.Size)
+func validateEntryPath(encodedPath, localPath string) error {
+	if len(encodedPath) > MaxKeyBytes {
+		return fmt.Errorf("it has %d bytes, the limit is %d", len(encodedPath), MaxKeyBytes)
+	}
+	isClean := fs.ValidPath(strings.ToValidUTF8(localPath, "_"))
+	if !isClean || localPath == "." || strings.ContainsRune(localPath, 0) {
+		return errors.New("it is not a clean relative path inside the run")
 	}
 	return nil
 }
 
-// checkPathConflicts fails if one of the sorted files is the directory of another.
-func checkPathConflicts(files []ManifestFile) error {
-	comparePath := func(file ManifestFile, path string) int { return cmp.Compare(file.Path, path) }
-	for index, file := range files {
-		following := files[index+1:]
-		if len(following) == 0 || !strings.HasPrefix(following[0].Path, file.Path) {
-			continue
-		}
-		directory := file.Path + "/"
-		childIndex, _ := slices.BinarySearchFunc(following, directory, comparePath)
-		if childIndex < len(following) && strings.HasPrefix(following[childIndex].Path, directory) {
-			return fmt.Errorf("path %.200q is both a file and a directory", file.Path)
+func (f ManifestFile) validateEntry() error {
+	_, attributesErr := f.convertAttributes()
+	err := cmp.Or(validateEntryPath(f.Path, f.GetLocalPath()), attributesErr)
+	if err == nil && (f.Version == 0 || f.Size < 0 || f.Size > MaxObjectBytes) {
+		return fmt.Errorf("it has version %d and size %d", f.Version, f.Size)
+	}
+	return err
+}
+
+func (d ManifestDirectory) validateEntry() error {
+	_, attributesErr := d.convertAttributes()
+	return cmp.Or(validateEntryPath(d.Path, d.GetLocalPath()), attributesErr)
+}
+
+func (l ManifestLink) validateEntry() error {
+	target := l.GetLocalTarget()
+	if target == "" || len(target) > maxLinkTargetBytes || strings.ContainsRune(target, 0) {
+		return fmt.Errorf("its target is %.200q, expected 1 to %d bytes without NUL", l.Target, maxLinkTargetBytes)
+	}
+	return validateEntryPath(l.Path, l.GetLocalPath())
+}
+
+// checkParents fails if an entry is below a file or a link. Only a file, which needs an object, may
+// have unlisted parents, so the entry limit bounds the directories that a manifest alone can create.
+func (d *manifestDecoder) checkParents() error {
+	for localPath, shape := range d.manifest.listEntries() {
+		parent, _ := path.Split(localPath)
+		for parent != "" {
+			parent = strings.TrimSuffix(parent, "/")
+			parentType := d.entryTypes[parent]
+			switch {
+			case parentType == typeDirectory:
+				parent = ""
+			case parentType != "":
+				return fmt.Errorf("path %.200q is both a %s and a directory", parent, parentType)
+			case shape.entryType != typeFile:
+				return fmt.Errorf("the parent of path %.200q is not listed", localPath)
+			default:
+				parent, _ = path.Split(parent)
+			}
 		}
 	}
 	return nil

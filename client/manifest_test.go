@@ -31,7 +31,7 @@ func TestParseManifest(t *testing.T) {
 		require.ErrorIs(t, err, ErrInvalidManifest, paths)
 	}
 	for encoded, expectedMessage := range map[string]string{
-		`{"format_version":2,"files":{}}`: "format_version is 2",
+		`{"format_version":3,"files":{}}`: "format_version is 3",
 		`{"sample":"NA12878"}`:            "format_version is 0",
 		`not JSON`:                        "invalid character",
 		`{"format_version":1,"files":[{"path":"a","version":1,"size":-1}]}`:       "size -1",
@@ -58,7 +58,7 @@ func FuzzParseManifest(f *testing.F) {
 }
 
 func TestManifestStructure(t *testing.T) {
-	manifest, err := parseManifest([]byte(`{"files":[{"path":"a","version":1,"mode":[1]}],"x":{},"format_version":1} `))
+	manifest, err := parseManifest([]byte(`{"files":[{"path":"a","version":1,"unknown":[1]}],"x":{},"format_version":1} `))
 	require.NoError(t, err)
 	require.Equal(t, []ManifestFile{{Path: "a", Version: 1}}, manifest.Files)
 

@@ -62,6 +62,18 @@ func (p *partPipeline) run(parent context.Context, firstStripe stripeData) (*pro
 	defer stopRenewals()
 	group.Go(func() error { return p.renewUntilDone(renewalContext) })
 
+	part := p.startStripes(ctx, group, firstStripe)
+	for ; p.inFlightCount > 0; p.inFlightCount-- {
+		<-p.durations
+	}
+	stopRenewals()
+	part.Crc64 = p.combineStripeCRCs()
+	err := group.Wait()
+	return part, convertWriteError(err, writeState{ownsPart: true})
+}
+
+// startStripes is the first half of run: it returns once the source is read. Errors go to group.
+func (p *partPipeline) startStripes(ctx context.Context, group *errgroup.Group, firstStripe stripeData) *protocol.Part {
 	hasher := p.source.startHashing(firstStripe.GetBytes())
 	for data := firstStripe; ; data = (stripeData{}) {
 		if data.Buffer == nil {
@@ -77,17 +89,25 @@ func (p *partPipeline) run(parent context.Context, firstStripe stripeData) (*pro
 			break
 		}
 	}
-	for ; p.inFlightCount > 0; p.inFlightCount-- {
-		<-p.durations
-	}
-	stopRenewals()
 	sum := hasher.Sum128().Bytes()
-	part := &protocol.Part{PartId: p.partID, Size: uint64(p.source.offset), Checksum: sum[:]}
+	return &protocol.Part{PartId: p.partID, Size: uint64(p.source.offset), Checksum: sum[:]}
+}
+
+// combineStripeCRCs requires that every stripe of the part has ended.
+func (p *partPipeline) combineStripeCRCs() (combined uint64) {
 	for _, crc := range p.stripeCRCs {
-		part.Crc64 = checksum.CombineCRC64(part.Crc64, crc.value, crc.size)
+		combined = checksum.CombineCRC64(combined, crc.value, crc.size)
 	}
-	err := group.Wait()
-	return part, convertWriteError(err, writeState{ownsPart: true})
+	return combined
+}
+
+// continueWithPart returns the pipeline of the next part, which counts the stripes that p still has in flight.
+func (p *partPipeline) continueWithPart(source *sourceReader) *partPipeline {
+	next := p.client.newPartPipeline(p.target, p.uploadID, source, p.progress)
+	next.durations = p.durations
+	next.inFlightCount = p.inFlightCount
+	next.depth = p.depth
+	return next
 }
 
 // allocateStripe waits until the pipeline has room for another stripe. The depth
@@ -154,12 +174,21 @@ func (p *partPipeline) renewUntilDone(ctx context.Context) error {
 		if async.Sleep(ctx, interval) != nil {
 			return nil //nolint:nilerr // The end of ctx is the normal way to stop the renewals.
 		}
-		operation := &protocol.Command_RenewUpload{RenewUpload: &protocol.RenewUpload{UploadId: p.uploadID, PartId: p.partID}}
-		_, err := p.client.proposeCommand(ctx, p.target, &protocol.Command{Operation: operation}, ErrUnavailable)
-		if errors.Is(err, ErrUploadNotFound) || errors.Is(err, ErrInvalidPart) {
+		if err := p.renewPart(ctx); err != nil {
 			return err
 		}
 	}
+}
+
+// renewPart is one step of renewUntilDone.
+func (p *partPipeline) renewPart(ctx context.Context) error {
+	renewal := &protocol.RenewUpload{UploadId: p.uploadID, PartId: p.partID}
+	command := &protocol.Command{Operation: &protocol.Command_RenewUpload{RenewUpload: renewal}}
+	_, err := p.client.proposeCommand(ctx, p.target, command, ErrUnavailable)
+	if errors.Is(err, ErrUploadNotFound) || errors.Is(err, ErrInvalidPart) {
+		return err
+	}
+	return nil
 }
 
 func (c *Client) stageStripe(ctx context.Context, t target, data []byte) (*protocol.Stripe, error) {

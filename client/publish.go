@@ -17,6 +17,15 @@ import (
 
 // PublishOptions are the options of Publish.
 type PublishOptions struct {
+	// Exclude omits the entries that match one of these globs, with everything below them. A glob without "/" matches
+	// a name at any depth; any other matches a path from the top. "**" matches any number of directories.
+	Exclude []string
+	// FollowsLinks stores a symbolic link to a regular file as that file. Otherwise only the link is stored.
+	FollowsLinks bool
+	// Digests adds hashes of each file to the manifest.
+	Digests DigestSelection
+	// IsDryRun only checks the directory, and sends no request. The result's Manifest lacks versions and hashes.
+	IsDryRun bool
 	// Concurrency is the number of small files in flight. 0 selects the default.
 	Concurrency int
 	// Progress is never called concurrently.
@@ -25,12 +34,12 @@ type PublishOptions struct {
 
 // publication is the state of one Publish call.
 type publication struct {
-	client                    *Client
-	directory, bucket, prefix string
-	options                   PublishOptions
-	// scanned is the last scan of the directory. files has the same paths, with the stored content.
-	scanned []scannedFile
-	files   []ManifestFile
+	client         *Client
+	bucket, prefix string
+	options        PublishOptions
+	// scan is the latest one. manifest has the same entries, with the stored content.
+	scan     *directoryScan
+	manifest Manifest
 	// isResumed is set once a key was found to exist. From then on, each upload follows a lookup.
 	isResumed     atomic.Bool
 	uploadedCount atomic.Int64
@@ -41,18 +50,19 @@ type publication struct {
 }
 
 // Publish stores each file under directory as PREFIX/PATH, and then commits PREFIX/manifest.json.
-// Success means that the manifest lists exactly the directory's files, and that each is stored.
+// Success means that the manifest lists exactly the directory's entries, and that each file is stored.
 // Repeating it resumes an interrupted call, and restores deleted objects. It needs read and write grants.
 // The objects that it writes, including the manifest, are immutable; see PutOptions.IsImmutable.
 //
-// It refuses a directory without files, and fails with ErrFileChanged if the directory changes during the call.
+// Before any upload, it refuses a directory without files, and lists all unsuitable entries in a *RunError.
+// It fails with ErrFileChanged if the directory changes during the call.
 // It never overwrites an object: if the prefix holds other content, or a manifest of other files,
 // it fails with ErrPreconditionFailed. If deleting objects would resolve that, it wraps a *PublishConflictError.
 func (c *Client) Publish(
 	ctx context.Context, directory, bucket, prefix string, options PublishOptions,
 ) (RunInfo, error) {
-	p := &publication{client: c, directory: directory, bucket: bucket, prefix: prefix, options: options}
-	run, err := p.publishRun(admission.WithClosedLoop(ctx))
+	p := &publication{client: c, bucket: bucket, prefix: prefix, options: options}
+	run, err := p.publishRun(admission.WithClosedLoop(ctx), directory)
 	if err != nil {
 		return RunInfo{}, wrapError("publish", bucket, prefix, err)
 	}
@@ -60,16 +70,27 @@ func (c *Client) Publish(
 	return run, nil
 }
 
-func (p *publication) publishRun(ctx context.Context) (RunInfo, error) {
-	var err error
-	p.scanned, err = p.scanDirectory(ctx)
+func (p *publication) getFullPath(file ManifestFile) string {
+	return p.scan.getFullPath(file.GetLocalPath())
+}
+
+func (p *publication) publishRun(ctx context.Context, directory string) (RunInfo, error) {
+	exclude, err := parseGlobs(p.options.Exclude)
 	if err != nil {
 		return RunInfo{}, err
 	}
-	if len(p.scanned) == 0 {
-		return RunInfo{}, fmt.Errorf("%w: directory %s is empty: it holds no files", ErrInvalidArgument, p.directory)
+	local := localRun{directory: directory, exclude: exclude, followsLinks: p.options.FollowsLinks}
+	p.scan, err = local.scanDirectory(ctx)
+	if err != nil {
+		return RunInfo{}, err
 	}
-	p.waitUntilScanIsConclusive()
+	if err := p.validateScan(); err != nil {
+		return RunInfo{}, err
+	}
+	if p.options.IsDryRun {
+		return newRunInfo(p.scan.manifest, ObjectInfo{Bucket: p.bucket, Key: joinKey(p.prefix, ManifestName)}), nil
+	}
+	p.scan.waitUntilConclusive()
 	published, err := p.client.readManifest(ctx, p.bucket, p.prefix)
 	if errors.Is(err, ErrNotFound) {
 		return p.createRun(ctx)
@@ -85,11 +106,9 @@ func (p *publication) publishRun(ctx context.Context) (RunInfo, error) {
 }
 
 func (p *publication) createRun(ctx context.Context) (RunInfo, error) {
-	p.files = make([]ManifestFile, len(p.scanned))
-	for index, file := range p.scanned {
-		p.files[index] = ManifestFile{Path: file.path, Size: file.state.Size}
-	}
-	if err := processFiles(ctx, p.files, p.options.Concurrency, p.options.Progress, p.storeFile); err != nil {
+	p.manifest = p.scan.manifest
+	p.manifest.Files = slices.Clone(p.manifest.Files)
+	if err := processFiles(ctx, p.manifest.Files, p.options.Concurrency, p.options.Progress, p.storeFile); err != nil {
 		return RunInfo{}, err
 	}
 	if p.hasConflicts() {
@@ -103,15 +122,11 @@ func (p *publication) createRun(ctx context.Context) (RunInfo, error) {
 
 // restoreRun checks that the directory has the content of a published manifest, and uploads the missing objects.
 func (p *publication) restoreRun(ctx context.Context, published Manifest) error {
-	onlyLocal, onlyPublished := findPathDifference(p.scanned, published.Files)
-	switch {
-	case onlyLocal != "":
-		return fmt.Errorf("%w: the prefix is already published, without %q", ErrPreconditionFailed, onlyLocal)
-	case onlyPublished != "":
-		return fmt.Errorf("%w: the prefix is already published, with %q, which %s lacks",
-			ErrPreconditionFailed, onlyPublished, p.directory)
+	if err := p.checkPublishedStructure(published); err != nil {
+		return err
 	}
-	p.files = slices.Clone(published.Files)
+	p.manifest = published
+	p.manifest.Files = slices.Clone(published.Files)
 	restoreFile := func(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
 		if err := p.compareFile(ctx, *file); err != nil {
 			return err
@@ -120,15 +135,30 @@ func (p *publication) restoreRun(ctx context.Context, published Manifest) error 
 		file.Version = 0
 		return p.ensureStored(ctx, file, addBytes)
 	}
-	if err := processFiles(ctx, p.files, p.options.Concurrency, p.options.Progress, restoreFile); err != nil {
+	if err := processFiles(ctx, p.manifest.Files, p.options.Concurrency, p.options.Progress, restoreFile); err != nil {
 		return err
 	}
 	return p.verifyRun(ctx)
 }
 
+// checkPublishedStructure fails unless a published manifest has the scanned entries and the requested digests.
+func (p *publication) checkPublishedStructure(published Manifest) error {
+	differences := compareStructure(p.scan.manifest, published)
+	if len(differences) > 0 {
+		return newRunError(ErrPreconditionFailed, "the prefix is already published, with other entries", differences)
+	}
+	requested := p.options.Digests
+	for _, file := range published.Files {
+		if (requested.MD5 && file.MD5 == "") || (requested.SHA256 && file.SHA256 == "") {
+			return fmt.Errorf("%w: the prefix is already published, without that digest", ErrPreconditionFailed)
+		}
+	}
+	return nil
+}
+
 // verifyRun checks the objects and then the directory again, since hours may have passed since the first file.
 func (p *publication) verifyRun(ctx context.Context) error {
-	if err := processFiles(ctx, p.files, p.options.Concurrency, nil, p.ensureStored); err != nil {
+	if err := processFiles(ctx, p.manifest.Files, p.options.Concurrency, nil, p.ensureStored); err != nil {
 		return err
 	}
 	return p.verifyDirectory(ctx)
@@ -139,20 +169,21 @@ func (p *publication) verifyRun(ctx context.Context) error {
 // manifest that another publisher is about to commit, so it is never replaced.
 func (p *publication) storeFile(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
 	if p.hasConflicts() {
-		return p.findConflict(ctx, file.Path)
+		return p.findConflict(ctx, file)
 	}
 	// Under a new prefix, the lookups of small files would cost more than the uploads that they can save.
 	skipsLookup := file.Size < minProbedBytes && !p.isResumed.Load()
-	info, isUploaded, err := p.uploadIfAbsent(ctx, file.Path, skipsLookup, PutOptions{Progress: addBytes})
+	options := PutOptions{Progress: addBytes}
+	info, isUploaded, err := p.uploadIfAbsent(ctx, file, skipsLookup, options)
 	if err != nil {
 		return err
 	}
-	*file, err = p.describeObject(ctx, file.Path, info)
+	*file, err = p.describeObject(ctx, *file, info)
 	if err != nil || isUploaded {
 		return err
 	}
 	p.isResumed.Store(true)
-	return p.recordIfConflicting(ctx, *file)
+	return p.recordIfConflicting(ctx, file)
 }
 
 // ensureStored checks that the key of a complete entry holds its content, and uploads the file if the key is
@@ -160,18 +191,18 @@ func (p *publication) storeFile(ctx context.Context, file *ManifestFile, addByte
 func (p *publication) ensureStored(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
 	options := PutOptions{Progress: addBytes, BeforeCommit: func(staged *StagedObject) error {
 		if staged.Checksum() != file.Checksum {
-			return newFileChangedError(p.getLocalPath(file.Path))
+			return newFileChangedError(p.getFullPath(*file))
 		}
 		return nil
 	}}
-	info, _, err := p.uploadIfAbsent(ctx, file.Path, false, options)
+	info, _, err := p.uploadIfAbsent(ctx, file, false, options)
 	if err != nil {
 		return err
 	}
 	if info.Version == file.Version {
 		return p.client.ensureImmutable(ctx, info)
 	}
-	stored, err := p.describeObject(ctx, file.Path, info)
+	stored, err := p.describeObject(ctx, *file, info)
 	if err != nil {
 		return err
 	}
@@ -182,11 +213,11 @@ func (p *publication) ensureStored(ctx context.Context, file *ManifestFile, addB
 	return p.client.ensureImmutable(ctx, info)
 }
 
-// uploadIfAbsent returns the object at the key of path, which it creates from the local file if there is none.
+// uploadIfAbsent returns the object at the key of file, which it creates from the local file if there is none.
 func (p *publication) uploadIfAbsent(
-	ctx context.Context, path string, skipsLookup bool, options PutOptions,
+	ctx context.Context, file *ManifestFile, skipsLookup bool, options PutOptions,
 ) (info ObjectInfo, isUploaded bool, err error) {
-	key := joinKey(p.prefix, path)
+	key := joinKey(p.prefix, file.Path)
 	if !skipsLookup {
 		info, err = p.client.Stat(ctx, p.bucket, key)
 		if !errors.Is(err, ErrNotFound) {
@@ -195,7 +226,16 @@ func (p *publication) uploadIfAbsent(
 	}
 	options.IfAbsent = true
 	options.IsImmutable = true
-	info, err = p.client.PutFile(ctx, p.bucket, key, p.getLocalPath(path), options)
+	options.Size = file.Size
+	options.HasSize = true
+	options.isResumable = file.Size > minResumableBytes
+	err = p.scan.useFile(ctx, file.GetLocalPath(), p.options.Digests, func(source *fileSource) (err error) {
+		info, err = p.client.Put(ctx, p.bucket, key, source, options)
+		if err == nil {
+			file.Digests = source.digester.getDigests()
+		}
+		return err
+	})
 	if err == nil {
 		p.uploadedCount.Add(1)
 		return info, true, nil
@@ -213,10 +253,12 @@ func isKeyOccupied(err error) bool {
 	return isWrapped && errors.Is(err, ErrPreconditionFailed) && failure.CurrentVersion != 0
 }
 
-// describeObject returns the manifest entry of an object. It reads a multipart
+// describeObject returns file with the version and the content of an object. It reads a multipart
 // object, whose stored checksum is not that of its content.
-func (p *publication) describeObject(ctx context.Context, path string, info ObjectInfo) (ManifestFile, error) {
-	file := ManifestFile{Path: path, Version: info.Version, Size: info.Size, Checksum: info.Checksum}
+func (p *publication) describeObject(ctx context.Context, file ManifestFile, info ObjectInfo) (ManifestFile, error) {
+	file.Version = info.Version
+	file.Size = info.Size
+	file.Checksum = info.Checksum
 	if info.PartCount == 0 {
 		return file, nil
 	}
@@ -233,8 +275,8 @@ func (p *publication) describeObject(ctx context.Context, path string, info Obje
 
 // compareFile checks that a local file has the content of a published entry.
 func (p *publication) compareFile(ctx context.Context, stored ManifestFile) error {
-	isEqual, err := hasFileContent(ctx, p.getLocalPath(stored.Path), stored)
-	if err == nil && !isEqual {
+	local, err := p.scan.describeFile(ctx, stored, DigestSelection{})
+	if err == nil && !local.hasSameContent(stored) {
 		return p.newConflictError(stored, publishedAdvice)
 	}
 	return err
@@ -242,15 +284,14 @@ func (p *publication) compareFile(ctx context.Context, stored ManifestFile) erro
 
 func (p *publication) newConflictError(stored ManifestFile, advice string) error {
 	key := joinKey(p.prefix, stored.Path)
-	path := p.getLocalPath(stored.Path)
-	err := fmt.Errorf("%w: the key holds other content than %s; %s", ErrPreconditionFailed, path, advice)
+	path := p.getFullPath(stored)
+	err := fmt.Errorf("%w: the key holds other content than %q; %s", ErrPreconditionFailed, path, advice)
 	return &Error{Operation: "publish", Bucket: p.bucket, Key: key, CurrentVersion: stored.Version, Err: err}
 }
 
 func (p *publication) commitManifest(ctx context.Context) (RunInfo, error) {
-	manifest := Manifest{FormatVersion: manifestFormatVersion, Files: p.files}
 	var encoded bytes.Buffer
-	if err := json.NewEncoder(&encoded).Encode(manifest); err != nil {
+	if err := json.NewEncoder(&encoded).Encode(p.manifest); err != nil {
 		return RunInfo{}, err
 	}
 	options := PutOptions{
@@ -261,15 +302,15 @@ func (p *publication) commitManifest(ctx context.Context) (RunInfo, error) {
 	key := joinKey(p.prefix, ManifestName)
 	info, putErr := p.client.Put(ctx, p.bucket, key, bytes.NewReader(encoded.Bytes()), options)
 	if !isKeyOccupied(putErr) {
-		return newRunInfo(manifest, info), putErr
+		return newRunInfo(p.manifest, info), putErr
 	}
 	// Another publisher was first. That is a success if it published the same content.
 	published, err := p.client.readManifest(ctx, p.bucket, p.prefix)
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return RunInfo{}, err
 	}
-	if !slices.EqualFunc(published.Manifest.Files, p.files, ManifestFile.hasSameContent) {
+	if !slices.EqualFunc(published.Manifest.Files, p.manifest.Files, ManifestFile.hasSameContent) {
 		return RunInfo{}, putErr
 	}
-	return published, nil
+	return published, p.checkPublishedStructure(published.Manifest)
 }

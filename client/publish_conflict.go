@@ -42,29 +42,31 @@ func (p *publication) hasConflicts() bool {
 
 // findConflict is storeFile for a call that has already failed. It uploads nothing,
 // because its objects could make a concurrent publisher fail too.
-func (p *publication) findConflict(ctx context.Context, path string) error {
-	info, err := p.client.Stat(ctx, p.bucket, joinKey(p.prefix, path))
+func (p *publication) findConflict(ctx context.Context, file *ManifestFile) error {
+	info, err := p.client.Stat(ctx, p.bucket, joinKey(p.prefix, file.Path))
 	if errors.Is(err, ErrNotFound) {
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	stored, err := p.describeObject(ctx, path, info)
+	stored, err := p.describeObject(ctx, *file, info)
 	if err != nil {
 		return err
 	}
-	return p.recordIfConflicting(ctx, stored)
+	return p.recordIfConflicting(ctx, &stored)
 }
 
-func (p *publication) recordIfConflicting(ctx context.Context, stored ManifestFile) error {
-	isEqual, err := hasFileContent(ctx, p.getLocalPath(stored.Path), stored)
-	if err != nil || isEqual {
+// recordIfConflicting compares an object with its file, and adds the file's digests to stored.
+func (p *publication) recordIfConflicting(ctx context.Context, stored *ManifestFile) error {
+	local, err := p.scan.describeFile(ctx, *stored, p.options.Digests)
+	stored.Digests = local.Digests
+	if err != nil || local.hasSameContent(*stored) {
 		return err
 	}
 	p.conflictMutex.Lock()
 	defer p.conflictMutex.Unlock()
-	p.conflicts = append(p.conflicts, stored)
+	p.conflicts = append(p.conflicts, *stored)
 	return nil
 }
 

@@ -270,15 +270,15 @@ func TestPublishRefusesADirectoryWithoutFiles(t *testing.T) {
 func TestOversizedManifestIsRefusedBeforeAnyUpload(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		directory := t.TempDir()
-		// JSON encodes "<" in 6 bytes, so 22,500 entries exceed 128 MiB.
+		// JSON encodes "<" in 6 bytes, so 45,000 entries exceed 256 MiB.
 		parent := filepath.Join(directory, strings.Repeat(strings.Repeat("<", 250)+"/", 4))
 		require.NoError(t, os.MkdirAll(parent, 0o700))
-		for index := range 22_500 {
+		for index := range 45_000 {
 			require.NoError(t, os.WriteFile(fmt.Sprintf("%s/%d", parent, index), nil, 0o600))
 		}
 		_, err := f.publishRun(directory, "run")
 		require.ErrorIs(t, err, client.ErrInvalidArgument)
-		require.ErrorContains(t, err, "134217728")
+		require.ErrorContains(t, err, "268435456")
 		page, err := f.store.ListPage(f.ctx, bucket, client.ListOptions{Limit: 1})
 		require.NoError(t, err)
 		require.Zero(t, len(page.Entries), "objects were uploaded")

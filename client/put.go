@@ -37,6 +37,9 @@ type PutOptions struct {
 	// BeforeCommit is called once the whole source is staged. If it returns an error,
 	// nothing is committed. Stage does not call it.
 	BeforeCommit func(*StagedObject) error
+
+	// isResumable selects a resumableUpload for the first attempt. It requires Size and a source that can seek.
+	isResumable bool
 }
 
 // CommitOptions hold what a caller knows only after it has read the source.
@@ -93,6 +96,7 @@ func (c *Client) stageAndCommit(
 			options.WriteID = staged.WriteID()
 		}
 		options.Progress = nil
+		options.isResumable = false
 		c.logger.Info("staging again", "write_id", options.WriteID, "error", err)
 		c.refreshAfterExpiry(ctx)
 	}
@@ -115,8 +119,8 @@ type StagedObject struct {
 	inlineData []byte
 	stripe     *protocol.Stripe
 	uploadID   []byte
-	// part is the upload's only part.
-	part *protocol.Part
+	// parts belongs to uploadID.
+	parts []*protocol.Part
 
 	isAbandoned atomic.Bool
 	// isOutcomeUnknown is set once a Commit has ended with ErrOutcomeUnknown.
@@ -174,6 +178,9 @@ func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, sour
 	if s.target, err = s.client.resolveTarget(ctx, bucket, key); err != nil {
 		return err
 	}
+	if s.options.isResumable {
+		return s.stageResumable(ctx, source)
+	}
 	reader, err := s.client.newSourceReader(source, s.options.Size)
 	if err != nil {
 		return err
@@ -209,26 +216,35 @@ func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, sour
 }
 
 // stageUpload stages an object of several stripes as an upload with one part.
-func (s *StagedObject) stageUpload(ctx context.Context, reader *sourceReader, firstStripe stripeData) (err error) {
-	upload := &protocol.Upload{}
-	// The memory limit bounds the stripes in flight, so they hold no slot.
-	step, err := s.client.admitOperation(ctx, s.target, admission.StorageThenMetadata)
-	step.ReleaseSlots()
-	if err == nil {
-		err = s.client.createUpload(ctx, s.target, upload)
-	}
-	if err != nil {
+func (s *StagedObject) stageUpload(ctx context.Context, reader *sourceReader, firstStripe stripeData) error {
+	if err := s.createUpload(ctx); err != nil {
 		reader.releaseStripe(firstStripe)
 		return err
 	}
-	s.uploadID = upload.UploadId
-	if s.part, err = s.client.newPartPipeline(s.target, s.uploadID, reader, s.options.Progress).run(ctx, firstStripe); err != nil {
+	part, err := s.client.newPartPipeline(s.target, s.uploadID, reader, s.options.Progress).run(ctx, firstStripe)
+	if err != nil {
 		return err
 	}
-	s.part.Number = 1
-	s.size, s.checksum = int64(s.part.Size), Checksum(s.part.Checksum)
-	s.crc64 = s.part.Crc64
-	return s.client.finishPart(ctx, s.target, s.uploadID, s.part, ErrUnavailable)
+	part.Number = 1
+	s.parts = []*protocol.Part{part}
+	s.size = int64(part.Size)
+	s.checksum = Checksum(part.Checksum)
+	s.crc64 = part.Crc64
+	return s.client.finishPart(ctx, s.target, s.uploadID, part, ErrUnavailable)
+}
+
+// createUpload sets uploadID.
+func (s *StagedObject) createUpload(ctx context.Context) error {
+	// The memory limit bounds the stripes in flight, so they hold no slot.
+	step, err := s.client.admitOperation(ctx, s.target, admission.StorageThenMetadata)
+	step.ReleaseSlots()
+	if err != nil {
+		return err
+	}
+	upload := &protocol.Upload{}
+	err = s.client.createUpload(ctx, s.target, upload)
+	s.uploadID = upload.UploadId
+	return err
 }
 
 // convertError classifies the error of a staging or a commit by what is known about s.
@@ -273,9 +289,7 @@ func (s *StagedObject) commitContent(ctx context.Context, options CommitOptions)
 	}
 	commit := &protocol.Commit{Write: s.write, Condition: s.options.encode(), Object: object, InlineData: s.inlineData, Stripe: s.stripe, UploadId: s.uploadID}
 	commit.Receipt = []byte(options.Receipt)
-	if s.part != nil {
-		commit.Parts = []*protocol.Part{s.part}
-	}
+	commit.Parts = s.parts
 	info, err := s.client.commitObject(ctx, "put", s.target, commit)
 	switch {
 	case err == nil:

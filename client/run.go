@@ -38,7 +38,7 @@ func sumSizes(files []ManifestFile) (totalBytes int64) {
 	return totalBytes
 }
 
-// Progress is the state of a Publish or a Download.
+// Progress is the state of a Publish, a Download, a Verify or a DeletePrefix.
 type Progress struct {
 	DoneBytes, TotalBytes         int64
 	DoneFileCount, TotalFileCount int

@@ -171,8 +171,7 @@ func TestFailedDownloadNamesTheFileAndLeavesNothing(t *testing.T) {
 func TestPublishRefusesUnsuitableDirectories(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		for _, run := range []fstest.MapFS{
-			{"manifest.json": {}},
-			{"link": {Data: []byte("."), Mode: fs.ModeSymlink}},
+			{".cpstore-download-1/reads": {}},
 			{strings.Repeat(strings.Repeat("d", 200)+"/", 6) + "file": {}},
 		} {
 			run["a"] = &fstest.MapFile{}

@@ -7,14 +7,16 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/base/localfile"
-	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // A scan reads the states of scanConcurrency batches of files at a time, to hide the latency of a network share.
@@ -23,87 +25,147 @@ const (
 	scanBatchSize   = 64
 )
 
-// scannedFile is a file of the directory that is being published.
-type scannedFile struct {
-	// path is as in ManifestFile.
-	path  string
-	state localfile.State
+var (
+	errSpecialFile  = errors.New("it is not a regular file, a directory or a symbolic link; remove or exclude it")
+	errReservedPath = errors.New("its name is reserved for an unfinished download")
+)
+
+// localRun is a directory, with the rules that select its entries.
+type localRun struct {
+	directory    string
+	exclude      globSet
+	followsLinks bool
 }
 
-// getLocalPath does not clean the directory's path, in which ".." may follow a symbolic link.
-func (p *publication) getLocalPath(path string) string {
-	if os.IsPathSeparator(p.directory[len(p.directory)-1]) {
-		return p.directory + filepath.FromSlash(path)
+// getFullPath does not clean the directory's path, in which ".." may follow a symbolic link.
+func (r localRun) getFullPath(localPath string) string {
+	if os.IsPathSeparator(r.directory[len(r.directory)-1]) {
+		return r.directory + filepath.FromSlash(localPath)
 	}
-	return p.directory + string(filepath.Separator) + filepath.FromSlash(path)
+	return r.directory + string(filepath.Separator) + filepath.FromSlash(localPath)
 }
 
-// scanDirectory returns the regular files, and the symbolic links to regular files, sorted by path.
-func (p *publication) scanDirectory(ctx context.Context) ([]scannedFile, error) {
-	files, err := p.listFiles(ctx)
+// directoryScan describes a localRun at one time.
+type directoryScan struct {
+	localRun
+	// manifest lacks versions, checksums and digests.
+	manifest Manifest
+	// states corresponds to manifest.Files.
+	states []localfile.State
+	// problemList holds the entries that cannot be read or represented.
+	problemList
+}
+
+// scanDirectory fails only if the scan cannot be completed. The caller must check the result's problems.
+func (r localRun) scanDirectory(ctx context.Context) (*directoryScan, error) {
+	s := &directoryScan{localRun: r}
+	entries, err := os.ReadDir(r.directory)
 	if err == nil {
-		err = p.readStates(ctx, files)
+		err = s.addEntries(ctx, "", entries)
+	}
+	if err == nil {
+		s.manifest.sortEntries()
+		s.manifest.FormatVersion = s.manifest.selectFormatVersion()
+		err = s.readStates(ctx)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read directory %s: %w", p.directory, convertLocalError(ctx, err))
+		return nil, fmt.Errorf("read directory %s: %w", r.directory, convertLocalError(ctx, err))
 	}
-	slices.SortFunc(files, func(a, b scannedFile) int { return cmp.Compare(a.path, b.path) })
-	return files, nil
+	return s, nil
 }
 
-// listFiles stops at the first file that might not fit into the manifest.
-func (p *publication) listFiles(ctx context.Context) ([]scannedFile, error) {
-	var files []scannedFile
-	manifestBytes := emptyManifestBytes
-	err := fs.WalkDir(os.DirFS(p.directory), ".", func(path string, entry fs.DirEntry, err error) error {
-		err = cmp.Or(err, ctx.Err())
-		if err != nil || entry.IsDir() {
-			return err
+func (s *directoryScan) addEntries(ctx context.Context, parentPath string, entries []fs.DirEntry) error {
+	for _, entry := range entries {
+		localPath := path.Join(parentPath, entry.Name())
+		switch {
+		case s.exclude.matchesPath(localPath):
+		case s.manifest.countEntries()+len(s.problems) >= maxManifestEntryCount:
+			return fmt.Errorf("%w: it exceeds the limit of %d entries", ErrInvalidArgument, maxManifestEntryCount)
+		case localfile.IsReservedPath(localPath):
+			s.addProblem(localPath, errReservedPath)
+		case entry.IsDir():
+			if err := s.addDirectory(ctx, localPath, entry); err != nil {
+				return err
+			}
+		case entry.Type().IsRegular() || s.isReadAsFile(localPath, entry):
+			var file ManifestFile
+			file.Path, file.IsEscaped = encodePath(localPath)
+			s.manifest.Files = append(s.manifest.Files, file)
+		case entry.Type() == fs.ModeSymlink:
+			s.addProblem(localPath, s.addLink(localPath))
+		default:
+			s.addProblem(localPath, errSpecialFile)
 		}
-		if err := p.validateFile(path, entry); err != nil {
-			return err
-		}
-		manifestBytes += computeMaxEntryBytes(path)
-		if manifestBytes > maxManifestBytes {
-			return fmt.Errorf("%w: the manifest's limit of %d bytes is reached after %d files; publish fewer per run",
-				ErrInvalidArgument, maxManifestBytes, len(files))
-		}
-		files = append(files, scannedFile{path: path})
+	}
+	return ctx.Err()
+}
+
+// isReadAsFile reports whether entry is a link to a regular file that the scan follows.
+func (s *directoryScan) isReadAsFile(localPath string, entry fs.DirEntry) bool {
+	if !s.followsLinks || entry.Type() != fs.ModeSymlink {
+		return false
+	}
+	target, err := os.Stat(s.getFullPath(localPath))
+	return err == nil && target.Mode().IsRegular()
+}
+
+func (s *directoryScan) addDirectory(ctx context.Context, localPath string, entry fs.DirEntry) error {
+	entries, err := os.ReadDir(s.getFullPath(localPath))
+	// This directory belongs to the file system, and only root can read it.
+	if localPath == localfile.RecoveryDirectoryName && len(entries) == 0 {
 		return nil
-	})
-	return files, err
+	}
+	s.addProblem(localPath, err)
+	var directory ManifestDirectory
+	directory.Path, directory.IsEscaped = encodePath(localPath)
+	info, err := entry.Info()
+	s.addProblem(localPath, err)
+	if err == nil {
+		directory.recordAttributes(info.Mode(), info.ModTime())
+	}
+	s.manifest.Directories = append(s.manifest.Directories, directory)
+	return s.addEntries(ctx, localPath, entries)
 }
 
-func (p *publication) validateFile(path string, entry fs.DirEntry) error {
-	if !entry.Type().IsRegular() {
-		target, err := os.Stat(p.getLocalPath(path))
-		if err != nil {
-			return err
-		}
-		if !target.Mode().IsRegular() {
-			return fmt.Errorf("%w: %s is not a regular file", ErrInvalidArgument, path)
-		}
+func (s *directoryScan) addLink(localPath string) error {
+	target, err := os.Readlink(s.getFullPath(localPath))
+	if err != nil {
+		return err
 	}
-	if path == ManifestName {
-		return fmt.Errorf("%w: the name %s is reserved for the run's manifest", ErrInvalidArgument, path)
+	link := ManifestLink{Target: filepath.ToSlash(target)}
+	link.Path, link.IsEscaped = encodePath(localPath)
+	if !utf8.ValidString(target) {
+		link.Target = escapeText(link.Target)
+		link.IsTargetEscaped = true
 	}
-	if err := protocol.ValidateKey(joinKey(p.prefix, path)); err != nil {
-		return fmt.Errorf("%q: %w", path, convertInvalid(err))
-	}
+	s.manifest.Links = append(s.manifest.Links, link)
 	return nil
 }
 
-func (p *publication) readStates(parent context.Context, files []scannedFile) error {
-	group, ctx := errgroup.WithContext(parent)
+func (a *EntryAttributes) recordAttributes(mode fs.FileMode, modifiedAt time.Time) {
+	// The conversion keeps the year within the range that JSON can encode.
+	a.ModifiedAt = time.Unix(0, modifiedAt.UnixNano()).UTC()
+	// Windows has no permission bits, and Go reports its files as writable by everybody.
+	if runtime.GOOS != "windows" {
+		a.Mode = fmt.Sprintf("%03o", mode.Perm())
+	}
+}
+
+// readStates fills s.states, and the sizes and attributes of the files.
+func (s *directoryScan) readStates(ctx context.Context) error {
+	files := s.manifest.Files
+	s.states = make([]localfile.State, len(files))
+	var group errgroup.Group
 	group.SetLimit(scanConcurrency)
-	for batch := range slices.Chunk(files, scanBatchSize) {
+	for start := 0; start < len(files); start += scanBatchSize {
 		group.Go(func() error {
-			for index := 0; index < len(batch) && ctx.Err() == nil; index++ {
-				state, err := localfile.ReadState(p.getLocalPath(batch[index].path))
-				if err != nil {
-					return err
-				}
-				batch[index].state = state
+			for index := start; index < min(start+scanBatchSize, len(files)) && ctx.Err() == nil; index++ {
+				localPath := files[index].GetLocalPath()
+				state, err := localfile.ReadState(s.getFullPath(localPath))
+				s.addProblem(localPath, err)
+				s.states[index] = state
+				files[index].Size = state.Size
+				files[index].recordAttributes(state.Mode, state.ModifiedAt)
 			}
 			return ctx.Err()
 		})
@@ -111,82 +173,56 @@ func (p *publication) readStates(parent context.Context, files []scannedFile) er
 	return group.Wait()
 }
 
-// waitUntilScanIsConclusive returns once a write to any scanned file would change its timestamps.
-func (p *publication) waitUntilScanIsConclusive() {
-	for _, file := range p.scanned {
-		time.Sleep(time.Until(file.state.GetConclusiveTime()))
+// getState returns the state of the file at localPath, or the zero State if the scan has read none.
+func (s *directoryScan) getState(localPath string) localfile.State {
+	encoded, _ := encodePath(localPath)
+	comparePath := func(file ManifestFile, path string) int { return cmp.Compare(file.Path, path) }
+	index, isFound := slices.BinarySearchFunc(s.manifest.Files, encoded, comparePath)
+	if !isFound {
+		return localfile.State{}
+	}
+	return s.states[index]
+}
+
+// waitUntilConclusive returns once a write to any scanned file would change its timestamps.
+func (s *directoryScan) waitUntilConclusive() {
+	for _, state := range s.states {
+		time.Sleep(time.Until(state.GetConclusiveTime()))
 	}
 }
 
-// verifyDirectory fails with ErrFileChanged unless the directory still holds exactly p.files. It
-// compares the content of each file whose state is inconclusive. That takes time, so it then scans again.
-func (p *publication) verifyDirectory(ctx context.Context) error {
-	const maxScanCount = 3
-	var uncertainFiles []ManifestFile
-	for scanIndex := range maxScanCount {
-		var err error
-		uncertainFiles, err = p.rescanDirectory(ctx, scanIndex == 0)
-		if err != nil || len(uncertainFiles) == 0 {
-			return err
+// useFile calls use with a scanned file, whose reader fails with ErrFileChanged if it was written since the scan.
+func (s *directoryScan) useFile(
+	ctx context.Context, localPath string, digests DigestSelection, use func(*fileSource) error,
+) error {
+	state := s.getState(localPath)
+	err := localfile.UseFile(ctx, s.getFullPath(localPath), os.O_RDONLY, func(file *os.File) error {
+		source := &fileSource{File: file, initial: state, digestSelection: digests}
+		source.resetHashes()
+		return use(source)
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrFileChanged, err)
+	}
+	return convertLocalError(ctx, err)
+}
+
+// describeFile reads a scanned file, and returns entry with that file's size, checksum and selected digests.
+// If the size differs from that of entry, it reads nothing, and returns only that size.
+func (s *directoryScan) describeFile(
+	ctx context.Context, entry ManifestFile, digests DigestSelection,
+) (ManifestFile, error) {
+	err := s.useFile(ctx, entry.GetLocalPath(), digests, func(source *fileSource) (err error) {
+		if source.initial.Size != entry.Size {
+			entry = ManifestFile{Size: source.initial.Size}
+			return nil
 		}
-		err = processFiles(ctx, uncertainFiles, p.options.Concurrency, nil, p.verifyContent)
+		entry.Checksum, err = computeChecksum(ctx, source)
 		if err != nil {
 			return err
 		}
-	}
-	return newFileChangedError(p.getLocalPath(uncertainFiles[0].Path))
-}
-
-func (p *publication) verifyContent(ctx context.Context, file *ManifestFile, _ func(int64)) error {
-	isEqual, err := hasFileContent(ctx, p.getLocalPath(file.Path), *file)
-	if err == nil && !isEqual {
-		return newFileChangedError(p.getLocalPath(file.Path))
-	}
-	return err
-}
-
-// rescanDirectory updates p.scanned, and returns the files of which only the change time differs.
-// With includesMapped, it also returns those that may have been written through a mapping.
-func (p *publication) rescanDirectory(ctx context.Context, includesMapped bool) ([]ManifestFile, error) {
-	current, err := p.scanDirectory(ctx)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", ErrFileChanged, err)
-	}
-	if err != nil {
-		return nil, err
-	}
-	addedPath, removedPath := findPathDifference(current, p.files)
-	switch {
-	case addedPath != "":
-		return nil, fmt.Errorf("%w: %s was added", ErrFileChanged, p.getLocalPath(addedPath))
-	case removedPath != "":
-		return nil, fmt.Errorf("%w: %s was removed", ErrFileChanged, p.getLocalPath(removedPath))
-	}
-	var uncertainFiles []ManifestFile
-	for index, file := range current {
-		earlier := p.scanned[index].state
-		if file.state.IsModifiedSince(earlier) {
-			return nil, newFileChangedError(p.getLocalPath(file.path))
-		}
-		if file.state.IsInodeChangedSince(earlier) || (includesMapped && earlier.MayBeMapped) {
-			uncertainFiles = append(uncertainFiles, p.files[index])
-		}
-	}
-	p.scanned = current
-	return uncertainFiles, nil
-}
-
-// findPathDifference returns the first path that only one of two sorted lists has. The other result is empty.
-func findPathDifference(local []scannedFile, listed []ManifestFile) (onlyLocal, onlyListed string) {
-	for len(local) > 0 && len(listed) > 0 && local[0].path == listed[0].Path {
-		local = local[1:]
-		listed = listed[1:]
-	}
-	switch {
-	case len(local) > 0 && (len(listed) == 0 || local[0].path < listed[0].Path):
-		return local[0].path, ""
-	case len(listed) > 0:
-		return "", listed[0].Path
-	}
-	return "", ""
+		entry.Digests = source.digester.getDigests()
+		return source.verifyUnchanged(ctx, entry.Checksum)
+	})
+	return entry, err
 }

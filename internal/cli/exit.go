@@ -86,6 +86,7 @@ func getExitCode(err error) int {
 // reportError prints err with the next step, if there is one, and returns the exit code.
 func (a *application) reportError(command *cobra.Command, err error) int {
 	fmt.Fprintf(a.stderr, "cpstore: %v\n", err)
+	a.printRunProblems(err)
 	exitCode := getExitCode(err)
 	if exitCode == exitUsage {
 		fmt.Fprintf(a.stderr, "Usage: %s\nRun '%s --help' for details.\n", command.UseLine(), command.CommandPath())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 )
 
 // printResult prints value as a JSON line with --json, and otherwise the formatted text line.
@@ -18,7 +19,8 @@ func (a *application) printResult(value any, format string, arguments ...any) er
 
 // quoteText keeps a user's text from injecting lines or terminal escape sequences.
 func quoteText(text string) string {
-	if strings.ContainsFunc(text, func(character rune) bool { return !strconv.IsPrint(character) }) {
+	isUnprintable := func(character rune) bool { return !strconv.IsPrint(character) }
+	if !utf8.ValidString(text) || strings.ContainsFunc(text, isUnprintable) {
 		return strconv.Quote(text)
 	}
 	return text

@@ -7,6 +7,8 @@ import (
 
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
+
+	"github.com/curlew-genomics/cpstore/client"
 )
 
 // progressDelay keeps a short command from drawing over the output of its pipeline.
@@ -68,6 +70,10 @@ func (p progressBar) set(doneBytes, totalBytes int64) {
 		p.bar.ChangeMax64(totalBytes)
 	}
 	_ = p.bar.Set64(doneBytes)
+}
+
+func (p progressBar) setRunProgress(progress client.Progress) {
+	p.set(progress.DoneBytes, progress.TotalBytes)
 }
 
 // Write counts data.

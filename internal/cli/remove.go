@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-genomics/cpstore/client"
@@ -12,12 +13,17 @@ import (
 
 func (a *application) newRemoveCommand() *cobra.Command {
 	var options client.DeleteOptions
+	var isRecursive bool
 	command := &cobra.Command{
-		Use:   "rm BUCKET/KEY",
-		Short: "Delete an object",
-		Long:  "Delete an object. Deleting an absent key succeeds, unless it is a prefix with objects below it.",
-		Args:  cobra.ExactArgs(1),
+		Use:   "rm BUCKET/KEY | BUCKET/PREFIX --recursive",
+		Short: "Delete an object, or a run or other prefix",
+		Long: "Delete an object. Deleting an absent key succeeds, unless it is a prefix with objects below it.\n" +
+			"With --recursive, delete every object below PREFIX/, the manifests first.",
+		Args: cobra.ExactArgs(1),
 		RunE: a.runOnObject(0, func(ctx context.Context, store *client.Client, bucket, key string, _ []string) error {
+			if isRecursive {
+				return a.removePrefix(ctx, store, bucket, key)
+			}
 			outcome, err := store.Delete(ctx, bucket, key, options)
 			if err == nil && outcome.PreviousVersion == 0 {
 				err = checkNotPrefix(ctx, store, bucket, key)
@@ -29,7 +35,34 @@ func (a *application) newRemoveCommand() *cobra.Command {
 		}),
 	}
 	addWriteFlags(command, &options.Identity, &options.Condition)
+	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "delete every object below PREFIX/")
+	command.MarkFlagsMutuallyExclusive("recursive", "if-version")
+	command.MarkFlagsMutuallyExclusive("recursive", "write-id")
 	return command
+}
+
+func (a *application) removePrefix(ctx context.Context, store *client.Client, bucket, prefix string) error {
+	bar := a.newCountProgressBar("rm")
+	report := func(progress client.Progress) {
+		// The bar would finish whenever the deletes catch up with the listing.
+		if progress.DoneFileCount < progress.TotalFileCount {
+			bar.set(int64(progress.DoneFileCount), int64(progress.TotalFileCount))
+		}
+	}
+	deleted, err := store.DeletePrefix(ctx, bucket, prefix, client.DeletePrefixOptions{Progress: report})
+	bar.close()
+	if err != nil {
+		return adviseResuming(ctx, err)
+	}
+	if deleted.ObjectCount == 0 {
+		_, err := store.Stat(ctx, bucket, prefix)
+		if err == nil {
+			return fmt.Errorf("nothing was deleted: %q is an object, not a prefix; omit --recursive", bucket+"/"+prefix)
+		}
+	}
+	result := map[string]any{"prefix": prefix, "object_count": deleted.ObjectCount, "size": deleted.TotalBytes}
+	return a.printResult(result, "deleted %s/%s  %d objects  %s",
+		bucket, quoteText(prefix), deleted.ObjectCount, humanize.IBytes(uint64(deleted.TotalBytes)))
 }
 
 // checkNotPrefix fails if there are objects below an absent key. Only whole path elements
@@ -38,7 +71,7 @@ func checkNotPrefix(ctx context.Context, store *client.Client, bucket, key strin
 	prefix := strings.TrimSuffix(key, "/") + "/"
 	page, err := store.ListPage(ctx, bucket, client.ListOptions{Prefix: prefix, StartAfter: key, Limit: 1})
 	if len(page.Entries) > 0 {
-		return fmt.Errorf("nothing was deleted: %q is not an object, but a prefix of keys such as %q",
+		return fmt.Errorf("nothing was deleted: %q is not an object, but a prefix of keys such as %q; see --recursive",
 			bucket+"/"+key, page.Entries[0].Key)
 	}
 	// The delete of an ordinary key must need neither a read grant nor the other shards.

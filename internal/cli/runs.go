@@ -2,6 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"path"
+	"path/filepath"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -9,56 +13,192 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 )
 
+const (
+	concurrencyUsage = "files in flight (default: automatic)"
+	excludeUsage     = "omit what matches `GLOB`; one without \"/\" matches a name at any depth; repeatable"
+	includeUsage     = "take only what matches `GLOB`; one without \"/\" matches a name at any depth; repeatable"
+	followLinksUsage = "treat a symbolic link to a regular file as that file"
+)
+
 func (a *application) newPublishCommand() *cobra.Command {
 	var options client.PublishOptions
+	publishRun := func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
+		bar := a.newProgressBar("publish")
+		options.Progress = bar.setRunProgress
+		run, err := store.Publish(ctx, arguments[0], bucket, prefix, options)
+		bar.close()
+		if err != nil {
+			return adviseResuming(ctx, err)
+		}
+		a.warnOfExternalLinks(run.Manifest.Links)
+		if options.IsDryRun {
+			return a.printDryRun(run)
+		}
+		return a.printRun("published", run)
+	}
 	command := &cobra.Command{
 		Use:   "publish DIR BUCKET/PREFIX",
 		Short: "Upload a directory, then commit PREFIX/" + client.ManifestName,
 		Long: "Upload a directory in parallel and commit its manifest last, only if absent.\n" +
-			"It fails if DIR has no files, or changes meanwhile. Running it again resumes, and restores deleted objects.",
-		Args: cobra.ExactArgs(2),
-		RunE: a.runOnObject(1, func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
-			return a.transferRun("publish", func(report func(client.Progress)) (client.RunInfo, error) {
-				options.Progress = report
-				return store.Publish(ctx, arguments[0], bucket, prefix, options)
-			})
-		}),
+			"Modes, modification times, empty directories and symbolic links are kept.\n" +
+			"It fails if DIR has no files, or changes meanwhile.\n" +
+			"Running it again resumes, and restores deleted objects.",
+		Example: "  cpstore publish /data/run-42 runs/42 --exclude Thumbnail_Images --exclude '*.tmp' --md5",
+		Args:    cobra.ExactArgs(2),
+		RunE:    a.runOnObject(1, publishRun),
 	}
-	command.Flags().IntVar(&options.Concurrency, "concurrency", 0, "files in flight (default: automatic)")
+	flags := command.Flags()
+	flags.StringArrayVar(&options.Exclude, "exclude", nil, excludeUsage)
+	flags.BoolVar(&options.IsDryRun, "dry-run", false, "check DIR and list its entries, but upload nothing")
+	flags.BoolVar(&options.FollowsLinks, "follow-links", false, followLinksUsage)
+	flags.BoolVar(&options.Digests.MD5, "md5", false, "record each file's MD5 in the manifest")
+	flags.BoolVar(&options.Digests.SHA256, "sha256", false, "record each file's SHA-256 in the manifest")
+	flags.IntVar(&options.Concurrency, "concurrency", 0, concurrencyUsage)
 	return command
+}
+
+// warnOfExternalLinks precedes the result, after which the user may delete targets that were not stored.
+func (a *application) warnOfExternalLinks(links []client.ManifestLink) {
+	var external []client.ManifestLink
+	for _, link := range links {
+		isAbsolute := path.IsAbs(link.Target) || filepath.IsAbs(link.Target)
+		if isAbsolute || !filepath.IsLocal(path.Join(path.Dir(link.Path), link.Target)) {
+			external = append(external, link)
+		}
+	}
+	if len(external) > 0 {
+		fmt.Fprintf(a.stderr, "cpstore: warning: %d of the symbolic links point outside the run, such as %q -> %q; "+
+			"the run holds the links, not their targets (see --follow-links)\n",
+			len(external), external[0].GetLocalPath(), external[0].GetLocalTarget())
+	}
+}
+
+// printDryRun prints one line for each entry, and then the totals.
+func (a *application) printDryRun(run client.RunInfo) error {
+	var err error
+	printEntry := func(result map[string]any, localPath, detail string) {
+		if err == nil {
+			err = a.printResult(result, "%-9s  %s%s", result["type"], quoteText(localPath), detail)
+		}
+	}
+	for _, directory := range run.Manifest.Directories {
+		printEntry(map[string]any{"type": "directory", "path": directory.Path}, directory.GetLocalPath(), "")
+	}
+	for _, file := range run.Manifest.Files {
+		result := map[string]any{"type": "file", "path": file.Path, "size": file.Size}
+		printEntry(result, file.GetLocalPath(), "  "+humanize.IBytes(uint64(file.Size)))
+	}
+	for _, link := range run.Manifest.Links {
+		result := map[string]any{"type": "link", "path": link.Path, "target": link.Target}
+		printEntry(result, link.GetLocalPath(), " -> "+quoteText(link.GetLocalTarget()))
+	}
+	if err != nil {
+		return err
+	}
+	return a.printRun("would publish", run)
 }
 
 func (a *application) newDownloadCommand() *cobra.Command {
 	var options client.DownloadOptions
+	downloadRun := func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
+		bar := a.newProgressBar("download")
+		options.Progress = bar.setRunProgress
+		run, err := store.Download(ctx, bucket, prefix, arguments[1], options)
+		bar.close()
+		if err != nil {
+			return adviseResuming(ctx, err)
+		}
+		return a.printRun("downloaded", run)
+	}
 	command := &cobra.Command{
 		Use:   "download BUCKET/PREFIX DIR",
 		Short: "Download exactly the content that a run's manifest describes",
 		Long: "Download a published run. DIR must be absent or empty.\n" +
-			"It receives no file until all of them are complete.",
-		Args: cobra.ExactArgs(2),
-		RunE: a.runOnObject(0, func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
-			return a.transferRun("download", func(report func(client.Progress)) (client.RunInfo, error) {
-				options.Progress = report
-				return store.Download(ctx, bucket, prefix, arguments[1], options)
-			})
-		}),
+			"It receives no file until all of them are complete. After an interruption, running it again resumes.",
+		Example: "  cpstore download runs/42 input --include '*.fastq.gz' --include SampleSheet.csv --timeout 12h",
+		Args:    cobra.ExactArgs(2),
+		RunE:    a.runOnObject(0, downloadRun),
 	}
-	command.Flags().BoolVar(&options.Wait, "wait", false, "wait until the manifest exists")
-	command.Flags().IntVar(&options.Concurrency, "concurrency", 0, "files in flight (default: automatic)")
+	flags := command.Flags()
+	flags.StringArrayVar(&options.Include, "include", nil, includeUsage)
+	flags.BoolVar(&options.Wait, "wait", false, "wait until the manifest exists")
+	flags.DurationVar(&options.WaitTimeout, "timeout", 0, "wait for the manifest, but at most this long")
+	flags.IntVar(&options.Concurrency, "concurrency", 0, concurrencyUsage)
 	return command
 }
 
-func (a *application) transferRun(verb string, transfer func(report func(client.Progress)) (client.RunInfo, error)) error {
-	bar := a.newProgressBar(verb)
-	run, err := transfer(func(progress client.Progress) { bar.set(progress.DoneBytes, progress.TotalBytes) })
-	bar.close()
-	if err != nil {
-		return err
+func (a *application) newVerifyCommand() *cobra.Command {
+	var options client.VerifyOptions
+	verifyRun := func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
+		if len(arguments) == 2 {
+			options.Directory = arguments[1]
+			// An unset shell variable must not turn the comparison off.
+			if options.Directory == "" {
+				return newUsageError("DIR is the empty string")
+			}
+		}
+		bar := a.newProgressBar("verify")
+		options.Progress = bar.setRunProgress
+		run, err := store.Verify(ctx, bucket, prefix, options)
+		bar.close()
+		if err != nil {
+			return err
+		}
+		return a.printRun("verified", run)
 	}
-	manifest, fileCount := run.ManifestInfo, len(run.Manifest.Files)
+	command := &cobra.Command{
+		Use:   "verify BUCKET/PREFIX [DIR]",
+		Short: "Check a stored run against its manifest, and against a directory",
+		Long: "Read every object of a run and compare it with the manifest. With DIR, compare that directory too.\n" +
+			"It lists all differences, and then exits with 1.",
+		Example: "  cpstore verify runs/42 /data/run-42 && rm -r /data/run-42",
+		Args:    cobra.RangeArgs(1, 2),
+		RunE:    a.runOnObject(0, verifyRun),
+	}
+	flags := command.Flags()
+	flags.BoolVar(&options.IsQuick, "quick", false, "compare the objects' stored checksums instead of reading them")
+	flags.StringArrayVar(&options.Include, "include", nil, includeUsage)
+	flags.StringArrayVar(&options.Exclude, "exclude", nil, excludeUsage)
+	flags.BoolVar(&options.FollowsLinks, "follow-links", false, followLinksUsage)
+	flags.IntVar(&options.Concurrency, "concurrency", 0, concurrencyUsage)
+	return command
+}
+
+// adviseResuming replaces the error of an interrupted command that continues when it is repeated.
+// No write of such a command needs to be resolved.
+func adviseResuming(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return fmt.Errorf("%w; run the same command again to resume", errInterrupted)
+	}
+	return err
+}
+
+// printRunProblems prints every problem of a client.RunError as a JSON line, if --json is set.
+func (a *application) printRunProblems(err error) {
+	runError, isRunError := errors.AsType[*client.RunError](err)
+	if !isRunError || !a.isJSON {
+		return
+	}
+	for _, problem := range runError.Problems {
+		// The command has already failed.
+		_ = a.printResult(map[string]string{"path": problem.Path, "problem": problem.Err.Error()}, "")
+	}
+}
+
+func (a *application) printRun(action string, run client.RunInfo) error {
+	manifest := run.ManifestInfo
+	fileCount := len(run.Manifest.Files)
 	result := map[string]any{
-		"key": manifest.Key, "version": manifest.Version, "file_count": fileCount, "total_bytes": run.TotalBytes, "transferred_file_count": run.TransferredCount,
+		"key": manifest.Key, "version": manifest.Version, "file_count": fileCount, "total_bytes": run.TotalBytes,
+		"transferred_file_count": run.TransferredCount,
 	}
-	return a.printResult(result, "%sed %s/%s  version=%d  %d files (%d transferred)  %s",
-		verb, manifest.Bucket, quoteText(manifest.Key), manifest.Version, fileCount, run.TransferredCount, humanize.IBytes(uint64(run.TotalBytes)))
+	summary := fmt.Sprintf("%d files", fileCount)
+	if manifest.Version != 0 {
+		summary = fmt.Sprintf("version=%d  %s", manifest.Version, summary)
+	}
+	if action == "published" || action == "downloaded" {
+		summary += fmt.Sprintf(" (%d transferred)", run.TransferredCount)
+	}
+	return a.printResult(result, "%s %s/%s  %s  %s",
+		action, manifest.Bucket, quoteText(manifest.Key), summary, humanize.IBytes(uint64(run.TotalBytes)))
 }

@@ -579,6 +579,8 @@ type ListUploadsRequest struct {
 	AfterKey      string `protobuf:"bytes,4,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
 	AfterUploadId []byte `protobuf:"bytes,5,opt,name=after_upload_id,json=afterUploadId,proto3" json:"after_upload_id,omitempty"`
 	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Adds the uploads without is_multipart. A server of v0.2.0 ignores it.
+	IncludesPuts  bool `protobuf:"varint,7,opt,name=includes_puts,json=includesPuts,proto3" json:"includes_puts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,6 +655,13 @@ func (x *ListUploadsRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListUploadsRequest) GetIncludesPuts() bool {
+	if x != nil {
+		return x.IncludesPuts
+	}
+	return false
 }
 
 type ListUploadsResponse struct {
@@ -1555,14 +1564,15 @@ const file_metadata_proto_rawDesc = "" +
 	"\x13ListObjectsResponse\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.cpstore.ListEntryR\aentries\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12/\n" +
-	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\xc1\x01\n" +
+	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\xe6\x01\n" +
 	"\x12ListUploadsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x1b\n" +
 	"\tafter_key\x18\x04 \x01(\tR\bafterKey\x12&\n" +
 	"\x0fafter_upload_id\x18\x05 \x01(\fR\rafterUploadId\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\"\x94\x01\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12#\n" +
+	"\rincludes_puts\x18\a \x01(\bR\fincludesPuts\"\x94\x01\n" +
 	"\x13ListUploadsResponse\x12)\n" +
 	"\auploads\x18\x01 \x03(\v2\x0f.cpstore.UploadR\auploads\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12/\n" +

@@ -127,10 +127,12 @@ func SyncParent(path string) error {
 	return syncDirectory(parent)
 }
 
-// syncDirectory makes the entries of a directory durable. It succeeds where no process of this user can do
-// that: in a directory without read permission, and on a file system whose directories have no fsync.
-func syncDirectory(path string) error {
-	err := syncAndClose(os.Open(path))
+// syncDirectory makes the entries of a directory durable.
+func syncDirectory(path string) error { return ignoreImpossibleSync(syncAndClose(os.Open(path))) }
+
+// ignoreImpossibleSync drops the error of a directory that no process of this user can sync: one without
+// read permission, one on Windows, and one on a file system whose directories have no fsync.
+func ignoreImpossibleSync(err error) error {
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) {
 		return nil
 	}

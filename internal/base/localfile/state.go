@@ -20,10 +20,11 @@ const (
 // State is an observation of the attributes of a regular file that a write changes. Equal states imply that the
 // file was not written between GetConclusiveTime of the earlier one and the later one, unless MayBeMapped is set.
 type State struct {
-	Size int64
+	Size       int64
+	Mode       fs.FileMode
+	ModifiedAt time.Time
 	// MayBeMapped is set if a process may write the file through a shared mapping, which changes no attribute.
-	MayBeMapped    bool
-	modifiedUnixNs int64
+	MayBeMapped bool
 	// changedUnixNs is the inode's change time. A writer cannot restore it, as `cp -p` restores the
 	// modification time, but chmod, link and rename advance it too. It is 0 on systems other than Linux.
 	changedUnixNs int64
@@ -33,10 +34,11 @@ type State struct {
 // GetState returns the state of file, whose Stat has just returned info.
 func GetState(file *os.File, info fs.FileInfo) State {
 	state := State{
-		Size:           info.Size(),
-		modifiedUnixNs: info.ModTime().UnixNano(),
-		changedUnixNs:  getChangedUnixNs(info),
-		observedAt:     time.Now(),
+		Size:          info.Size(),
+		Mode:          info.Mode(),
+		ModifiedAt:    info.ModTime(),
+		changedUnixNs: getChangedUnixNs(info),
+		observedAt:    time.Now(),
 	}
 	hasWriter, isKnown := probeWriters(file)
 	isRecent := state.observedAt.Sub(state.getTimestamp()) < maxWritebackDelay
@@ -66,7 +68,7 @@ func ReadState(path string) (State, error) {
 
 // IsModifiedSince reports whether the size or the modification time differs.
 func (s State) IsModifiedSince(earlier State) bool {
-	return s.Size != earlier.Size || s.modifiedUnixNs != earlier.modifiedUnixNs
+	return s.Size != earlier.Size || !s.ModifiedAt.Equal(earlier.ModifiedAt)
 }
 
 // IsInodeChangedSince reports whether the change time differs. Unless IsModifiedSince
@@ -94,7 +96,7 @@ func (s State) WaitForActiveWriter() {
 
 // getTimestamp prefers the change time, which only the file system sets.
 func (s State) getTimestamp() time.Time {
-	return time.Unix(0, cmp.Or(s.changedUnixNs, s.modifiedUnixNs))
+	return time.Unix(0, cmp.Or(s.changedUnixNs, s.ModifiedAt.UnixNano()))
 }
 
 // getTimestampResolution returns the largest unit to which the timestamp may have been rounded:

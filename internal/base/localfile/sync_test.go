@@ -43,14 +43,21 @@ func recordSyncs(root string, failureIndex int, write func(root string) error) (
 	return events, err
 }
 
-func writeTree(tree *Tree) error {
-	return tree.WriteFile("lane/reads", func(*os.File) error { return nil })
+// writeTree writes a directory with the file lane/reads.
+func writeTree(t *testing.T, path string, write func(*os.File, bool) error) error {
+	return WriteDirectory(t.Context(), path, Content{
+		Layout:      Layout{Files: map[string]Attributes{"lane/reads": {}}},
+		WriteFiles:  func(tree *Tree) error { return tree.WriteFile("lane/reads", write) },
+		IsTransient: func(error) bool { return false },
+	})
 }
+
+func writeNothing(*os.File, bool) error { return nil }
 
 // Linux is certain to report a failed writeback only to a descriptor that was open at that time.
 func TestWritebackErrorOfTheWritingDescriptorIsReported(t *testing.T) {
 	var writtenFile *os.File
-	recordFile := func(file *os.File) error {
+	recordFile := func(file *os.File, _ bool) error {
 		writtenFile = file
 		return nil
 	}
@@ -63,9 +70,9 @@ func TestWritebackErrorOfTheWritingDescriptorIsReported(t *testing.T) {
 		return nil
 	}
 	root := t.TempDir()
-	err := WriteDirectory(root+"/run", func(tree *Tree) error { return tree.WriteFile("reads", recordFile) })
+	err := writeTree(t, root+"/run", recordFile)
 	require.ErrorIs(t, err, syscall.EIO)
-	err = WriteFile(t.Context(), root+"/file", func(file *os.File, _ bool) error { return recordFile(file) })
+	err = WriteFile(t.Context(), root+"/file", recordFile)
 	require.ErrorIs(t, err, syscall.EIO)
 	require.Empty(t, listVisibleNames(root))
 }
@@ -85,12 +92,12 @@ func TestContentIsSyncedBeforeItsNameAndTheNameAfter(t *testing.T) {
 			nameSyncs:    []string{".: file"},
 		},
 		"absent directory": {
-			write:        func(root string) error { return WriteDirectory(root+"/run", writeTree) },
+			write:        func(root string) error { return writeTree(t, root+"/run", writeNothing) },
 			contentSyncs: treeSyncs,
 			nameSyncs:    []string{".: run"},
 		},
 		"existing directory": {
-			write:        func(root string) error { return WriteDirectory(root, writeTree) },
+			write:        func(root string) error { return writeTree(t, root, writeNothing) },
 			contentSyncs: treeSyncs,
 			nameSyncs:    []string{".: " + markerName, ".: " + markerName + " lane", ".: lane"},
 		},

@@ -157,3 +157,9 @@ func getFileSystemType(file *os.File) uint32 {
 	_ = unix.Fstatfs(int(file.Fd()), &status)
 	return uint32(status.Type)
 }
+
+// hasDefaultACL reports whether the new entries of a directory inherit a POSIX ACL.
+func hasDefaultACL(path string) bool {
+	_, err := unix.Getxattr(path, "system.posix_acl_default", nil)
+	return err == nil
+}

@@ -23,3 +23,5 @@ func copyAccessRights(file *os.File, _ string, existing fs.FileInfo) error {
 func (regularFile) evictCleanPages() {}
 
 func probeWriters(*os.File) (hasWriter, isKnown bool) { return false, false }
+
+func hasDefaultACL(string) bool { return false }

@@ -1,77 +1,207 @@
 package localfile
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
+	"runtime"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
 
-// syncConcurrency lets the file system commit many files with one journal write.
+// syncConcurrency lets the file system commit many directories with one journal write.
 const syncConcurrency = 64
 
-// Tree is the temporary directory of one WriteDirectory call. It is safe for concurrent use.
+// Attributes are what a file or a directory receives besides its content. The zero value keeps the defaults.
+type Attributes struct {
+	Permissions    fs.FileMode
+	HasPermissions bool
+	ModifiedAt     time.Time
+}
+
+// getInitialPermissions returns the permissions with which to create an entry, so that its owner can fill it.
+func (a Attributes) getInitialPermissions(defaults fs.FileMode) fs.FileMode {
+	if !a.HasPermissions {
+		return defaults
+	}
+	return a.Permissions | (defaults & 0o700)
+}
+
+// Layout lists the entries of a tree by path. Paths are separated by slashes, and none is below a file or a link.
+type Layout struct {
+	Files map[string]Attributes
+	// Directories may omit the parents of other entries.
+	Directories map[string]Attributes
+	LinkTargets map[string]string
+}
+
+// Tree is the staging directory of one WriteDirectory call. It is safe for concurrent use.
+//
+// Nothing is written outside it: all access is through an os.Root, and symbolic links are created last.
 type Tree struct {
-	root *os.Root
+	root   *os.Root
+	layout Layout
+	// partialPaths holds the files that an interrupted call has left.
+	partialPaths map[string]bool
+	// hasDefaultACL means that the destination dictates access rights, which Attributes may only narrow.
+	hasDefaultACL bool
 
 	mutex sync.Mutex
-	// directoryPaths holds the directories that were created, and must be synced.
+	// directoryPaths holds the directories that exist.
 	directoryPaths map[string]bool
 }
 
-// WriteFile creates a file and its parents, and has write fill it. filePath is
-// separated by slashes, and cannot leave the tree.
-func (t *Tree) WriteFile(filePath string, write func(*os.File) error) error {
-	if err := t.createParents(filePath); err != nil {
-		return err
-	}
-	file, err := t.root.OpenFile(filePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+// WriteFile opens a file of the layout, has write fill it, and makes it durable. With isPartial, the file
+// was left by an interrupted call and has arbitrary content, which write must verify or truncate.
+func (t *Tree) WriteFile(filePath string, write func(file *os.File, isPartial bool) error) error {
+	file, err := t.openFile(filePath)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := write(file); err != nil {
+	isPartial := t.partialPaths[filePath]
+	if isPartial {
+		// After a failed writeback, the page cache may hold content that the device lacks.
+		if err := syncFile(file); err != nil {
+			return err
+		}
+		regularFile{file}.evictCleanPages()
+	}
+	if err := write(file, isPartial); err != nil {
+		return err
+	}
+	attributes := t.layout.Files[filePath]
+	if err := t.setAttributes(filePath, file, attributes); err != nil {
 		return err
 	}
 	// Once the file is closed, the kernel may evict its inode, and with it the record of a failed writeback.
-	return syncAndClose(file, nil)
+	err = syncAndClose(file, nil)
+	if err == nil && runtime.GOOS == "windows" {
+		// Windows may update the modification time when the writing handle is closed.
+		return t.setModificationTime(filePath, attributes)
+	}
+	return err
 }
 
-func (t *Tree) createParents(filePath string) error {
+func (t *Tree) openFile(filePath string) (*os.File, error) {
+	if err := t.createDirectory(path.Dir(filePath)); err != nil {
+		return nil, err
+	}
+	if t.partialPaths[filePath] {
+		return t.root.OpenFile(filePath, os.O_RDWR, 0)
+	}
+	// O_EXCL also detects two paths that the file system takes for one, such as "a" and "A".
+	permissions := t.layout.Files[filePath].getInitialPermissions(0o666)
+	return t.root.OpenFile(filePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions)
+}
+
+// createDirectory creates directoryPath and its parents, unless they exist.
+func (t *Tree) createDirectory(directoryPath string) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	parent := path.Dir(filePath)
-	if t.directoryPaths[parent] {
+	return t.createDirectoryLocked(directoryPath)
+}
+
+func (t *Tree) createDirectoryLocked(directoryPath string) error {
+	if t.directoryPaths[directoryPath] {
 		return nil
 	}
-	if err := t.root.MkdirAll(parent, 0o777); err != nil {
+	if err := t.createDirectoryLocked(path.Dir(directoryPath)); err != nil {
 		return err
 	}
-	for ; !t.directoryPaths[parent]; parent = path.Dir(parent) {
-		t.directoryPaths[parent] = true
+	err := t.root.Mkdir(directoryPath, t.layout.Directories[directoryPath].getInitialPermissions(0o777))
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	t.directoryPaths[directoryPath] = true
+	return nil
+}
+
+// setAttributes changes the entry at entryPath, which is open as file.
+func (t *Tree) setAttributes(entryPath string, file *os.File, attributes Attributes) error {
+	err := t.setModificationTime(entryPath, attributes)
+	if err != nil || !attributes.HasPermissions {
+		return err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	permissions := attributes.Permissions
+	if t.hasDefaultACL {
+		permissions &= info.Mode().Perm()
+	}
+	if permissions == info.Mode().Perm() {
+		return nil
+	}
+	return ignoreFixedAttributes(file.Chmod(permissions | (info.Mode() & fs.ModeSetgid)))
+}
+
+func (t *Tree) setModificationTime(entryPath string, attributes Attributes) error {
+	if attributes.ModifiedAt.IsZero() {
+		return nil
+	}
+	return ignoreFixedAttributes(t.root.Chtimes(entryPath, time.Time{}, attributes.ModifiedAt))
+}
+
+// ignoreFixedAttributes drops the error of a file system with a fixed owner or fixed permissions, such as FAT.
+func ignoreFixedAttributes(err error) error {
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
+
+// createRemainingEntries creates the directories without files, and then the links.
+func (t *Tree) createRemainingEntries(ctx context.Context) error {
+	for directoryPath := range t.layout.Directories {
+		if err := cmp.Or(ctx.Err(), t.createDirectory(directoryPath)); err != nil {
+			return err
+		}
+	}
+	for linkPath, target := range t.layout.LinkTargets {
+		if err := cmp.Or(ctx.Err(), t.createDirectory(path.Dir(linkPath))); err != nil {
+			return err
+		}
+		if err := t.root.Symlink(filepath.FromSlash(target), linkPath); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// buildTree creates directory, has write fill it, and makes its content durable.
-func buildTree(directory string, write func(*Tree) error) error {
-	if err := os.Mkdir(directory, 0o777); err != nil {
-		return err
+// finishDirectories sets the attributes of every directory, and syncs it. With keepsMovable,
+// the top-level directories stay writable, which a move to another parent requires.
+func (t *Tree) finishDirectories(keepsMovable bool) error {
+	var group errgroup.Group
+	group.SetLimit(syncConcurrency)
+	for directoryPath := range t.directoryPaths {
+		attributes := t.layout.Directories[directoryPath]
+		// The owner can always list a directory, so they can be finished in any order.
+		attributes.Permissions |= 0o500
+		if keepsMovable && path.Dir(directoryPath) == "." {
+			attributes.Permissions |= 0o200
+		}
+		group.Go(func() error { return t.finishDirectory(directoryPath, attributes) })
 	}
-	root, err := os.OpenRoot(directory)
+	return group.Wait()
+}
+
+func (t *Tree) finishDirectory(directoryPath string, attributes Attributes) error {
+	// The trailing element fails if a file has taken the name, on a file system that ignores case.
+	directory, err := t.root.Open(directoryPath + "/.")
 	if err != nil {
 		return err
 	}
-	defer root.Close()
-	tree := &Tree{root: root, directoryPaths: map[string]bool{".": true}}
-	if err := write(tree); err != nil {
+	defer directory.Close()
+	if err := t.setAttributes(directoryPath, directory, attributes); err != nil {
 		return err
 	}
-	var syncs errgroup.Group
-	syncs.SetLimit(syncConcurrency)
-	for directoryPath := range tree.directoryPaths {
-		syncs.Go(func() error { return syncAndClose(root.Open(directoryPath)) })
-	}
-	return syncs.Wait()
+	return ignoreImpossibleSync(syncFile(directory))
 }

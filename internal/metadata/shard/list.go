@@ -72,7 +72,10 @@ func (s *Shard) ListUploads(db *pebble.DB, request *protocol.ListUploadsRequest)
 		response := &protocol.ListUploadsResponse{}
 		for key, value := range r.scanRange(start, prefix.computeEnd()) {
 			upload := &row.Upload{}
-			if !r.decodeRow(key, value, upload) || !upload.Upload.IsMultipart || (upload.ContentId < deletionIndex) {
+			if !r.decodeRow(key, value, upload) || (upload.ContentId < deletionIndex) {
+				continue
+			}
+			if !upload.Upload.IsMultipart && !request.IncludesPuts {
 				continue
 			}
 			if response.IsTruncated = len(response.Uploads) == int(min(request.Limit, protocol.MaxListEntries)); response.IsTruncated {

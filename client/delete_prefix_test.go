@@ -1,0 +1,39 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+)
+
+func TestDeletePrefixDeletesAllManifestsFirst(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		run := generateRun()
+		delete(run, "index/manifest.json")
+		prefixes := []string{"project/1", "project/2"}
+		for _, prefix := range prefixes {
+			_, err := f.publishRun(writeRun(t, run), prefix)
+			require.NoError(t, err)
+		}
+		ctx, cancel := context.WithCancel(f.ctx)
+		defer cancel()
+		options := client.DeletePrefixOptions{Progress: func(progress client.Progress) {
+			if progress.DoneFileCount == len(prefixes) {
+				cancel()
+			}
+		}}
+		_, err := f.store.DeletePrefix(ctx, bucket, "project", options)
+		require.ErrorIs(t, err, context.Canceled)
+		for _, prefix := range prefixes {
+			f.requireAbsent(prefix + "/manifest.json")
+		}
+
+		deleted, err := f.store.DeletePrefix(f.ctx, bucket, "project/", client.DeletePrefixOptions{})
+		require.NoError(t, err)
+		require.Equal(t, len(prefixes)*len(run), deleted.ObjectCount)
+		require.NoError(t, f.store.DeleteBucket(f.ctx, bucket))
+	})
+}

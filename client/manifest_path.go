@@ -1,0 +1,116 @@
+package client
+
+import (
+	"fmt"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/bmatcuk/doublestar/v4"
+)
+
+// escapedManifestName is the Path of a run's own top-level file named ManifestName.
+const escapedManifestName = "manifest%2Ejson"
+
+// encodePath returns the Path of the entry at localPath. Different local paths get different results.
+func encodePath(localPath string) (encoded string, isEscaped bool) {
+	if !needsEscaping(localPath) {
+		return localPath, false
+	}
+	return escapeText(localPath), true
+}
+
+// needsEscaping reports whether localPath cannot be a key, or is the key of another path that needs escaping.
+func needsEscaping(localPath string) bool {
+	if localPath == ManifestName || !utf8.ValidString(localPath) {
+		return true
+	}
+	other := unescapeText(localPath, true)
+	return other != localPath && escapeText(other) == localPath && needsEscaping(other)
+}
+
+// escapeText percent-encodes "%", the bytes that are not UTF-8, and the dot of ManifestName.
+func escapeText(text string) string {
+	if text == ManifestName {
+		return escapedManifestName
+	}
+	var escaped []byte
+	for text != "" {
+		character, length := utf8.DecodeRuneInString(text)
+		if character == '%' || (character == utf8.RuneError && length == 1) {
+			escaped = fmt.Appendf(escaped, "%%%02X", text[0])
+		} else {
+			escaped = append(escaped, text[:length]...)
+		}
+		text = text[length:]
+	}
+	return string(escaped)
+}
+
+// unescapeText returns "" for an invalid encoding.
+func unescapeText(text string, isEscaped bool) string {
+	if isEscaped {
+		text, _ = url.PathUnescape(text)
+	}
+	return text
+}
+
+// globSet holds doublestar patterns for whole local paths.
+type globSet []string
+
+// parseGlobs accepts the patterns that PublishOptions.Exclude describes.
+func parseGlobs(globs []string) (globSet, error) {
+	var patterns globSet
+	for _, glob := range globs {
+		pattern := strings.TrimRight(glob, "/")
+		if pattern == "" || !doublestar.ValidatePattern(pattern) {
+			return nil, fmt.Errorf("%w: glob %q is malformed", ErrInvalidArgument, glob)
+		}
+		if !strings.Contains(pattern, "/") {
+			pattern = "**/" + pattern
+		}
+		patterns = append(patterns, strings.TrimPrefix(path.Clean(pattern), "/"))
+	}
+	return patterns, nil
+}
+
+func (s globSet) matchesPath(localPath string) bool {
+	return slices.ContainsFunc(s, func(pattern string) bool { return doublestar.MatchUnvalidated(pattern, localPath) })
+}
+
+// coversPath reports whether localPath or one of its parents matches.
+func (s globSet) coversPath(localPath string) bool {
+	for ; localPath != "."; localPath = path.Dir(localPath) {
+		if s.matchesPath(localPath) {
+			return true
+		}
+	}
+	return false
+}
+
+// selectEntries returns the entries that include covers and exclude does not, with their parents.
+// An empty include covers everything.
+func (m Manifest) selectEntries(include, exclude globSet) Manifest {
+	if len(include)+len(exclude) == 0 {
+		return m
+	}
+	isSelected := map[string]bool{".": true}
+	for localPath := range m.listEntries() {
+		if (len(include) > 0 && !include.coversPath(localPath)) || exclude.coversPath(localPath) {
+			continue
+		}
+		for ; !isSelected[localPath]; localPath = path.Dir(localPath) {
+			isSelected[localPath] = true
+		}
+	}
+	m.Files = filterEntries(m.Files, isSelected)
+	m.Directories = filterEntries(m.Directories, isSelected)
+	m.Links = filterEntries(m.Links, isSelected)
+	return m
+}
+
+func filterEntries[Entry manifestEntry](entries []Entry, isSelected map[string]bool) []Entry {
+	return slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return !isSelected[entry.GetLocalPath()] })
+}

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"testing"
+	"unicode/utf8"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEncodedPathsAreDistinctAndReversible(t *testing.T) {
+	pieces := []string{"", "%", "25", "FF", "ff", "\xff", "2E", ".", "manifest", "json", "\xc3", "\xbc"}
+	localPaths := []string{""}
+	for range 5 {
+		var extended []string
+		for _, localPath := range localPaths {
+			for _, piece := range pieces {
+				extended = append(extended, localPath+piece)
+			}
+		}
+		localPaths = extended
+	}
+	owners := map[string]string{ManifestName: "the manifest"}
+	for _, localPath := range localPaths {
+		encoded, isEscaped := encodePath(localPath)
+		owner, isTaken := owners[encoded]
+		if (isTaken && owner != localPath) || !utf8.ValidString(encoded) || unescapeText(encoded, isEscaped) != localPath {
+			t.Fatalf("%q is encoded as %q, whose owner is %q", localPath, encoded, owner)
+		}
+		owners[encoded] = localPath
+	}
+}
+
+func TestGlobs(t *testing.T) {
+	const localPath = "Data/L001/S\xb51.fastq.gz"
+	for glob, expected := range map[string]bool{
+		"*.gz": true, "*.{bam,fastq.gz}": true, "L00[12]": true, "L001/": true, "Data/*/*.gz": true, "/Data": true,
+		"./Data/L001": true, "Data/**/*.gz": true, "**/L001/*": true,
+		"*.fastq": false, "/L001": false, "L001/*": false, "Data/*.gz": false, "data": false,
+	} {
+		globs, err := parseGlobs([]string{glob})
+		require.NoError(t, err)
+		require.Equal(t, expected, globs.coversPath(localPath), glob)
+	}
+	for _, glob := range []string{"", "/", "[", "{a"} {
+		_, err := parseGlobs([]string{glob})
+		require.ErrorIs(t, err, ErrInvalidArgument, glob)
+	}
+}

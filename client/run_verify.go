@@ -1,0 +1,119 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/admission"
+)
+
+// ErrVerificationFailed means that Verify has found differences. It comes with a *RunError that lists them.
+var ErrVerificationFailed = errors.New("verification failed")
+
+// VerifyOptions are the options of Verify.
+type VerifyOptions struct {
+	// Directory, if set, must hold exactly the run's entries and content. Modes and times are not compared.
+	Directory string
+	// IsQuick compares the stored checksums of the objects instead of reading them.
+	IsQuick bool
+	// Include is as in DownloadOptions, and the rest is as in PublishOptions. Globs apply to both sides.
+	Include, Exclude []string
+	FollowsLinks     bool
+	Concurrency      int
+	Progress         func(Progress)
+}
+
+// verification is the state of one Verify call.
+type verification struct {
+	client         *Client
+	bucket, prefix string
+	options        VerifyOptions
+	// scan is nil without options.Directory.
+	scan *directoryScan
+	problemList
+}
+
+// Verify reads every object of a published run, and compares it with the size, the checksum and the digests in
+// PREFIX/manifest.json. It changes nothing, and reports all differences in one ErrVerificationFailed.
+func (c *Client) Verify(ctx context.Context, bucket, prefix string, options VerifyOptions) (RunInfo, error) {
+	v := &verification{client: c, bucket: bucket, prefix: prefix, options: options}
+	run, err := v.verifyRun(admission.WithClosedLoop(ctx))
+	if err == nil {
+		err = newRunError(ErrVerificationFailed, "these entries do not match the manifest", v.problems)
+	}
+	if err != nil {
+		return RunInfo{}, wrapError("verify", bucket, prefix, err)
+	}
+	return run, nil
+}
+
+// verifyRun adds differences to v.problems. An error means that the result is unknown.
+func (v *verification) verifyRun(ctx context.Context) (RunInfo, error) {
+	include, includeErr := parseGlobs(v.options.Include)
+	exclude, excludeErr := parseGlobs(v.options.Exclude)
+	if err := errors.Join(includeErr, excludeErr); err != nil {
+		return RunInfo{}, err
+	}
+	run, err := v.client.readSelectedEntries(ctx, v.bucket, v.prefix, include, exclude)
+	if err != nil {
+		return RunInfo{}, err
+	}
+	if v.options.Directory != "" {
+		local := localRun{directory: v.options.Directory, exclude: exclude, followsLinks: v.options.FollowsLinks}
+		v.scan, err = local.scanDirectory(ctx)
+		if err != nil {
+			return RunInfo{}, err
+		}
+		v.problems = slices.DeleteFunc(v.scan.problems, func(problem RunProblem) bool {
+			return len(include) > 0 && !include.coversPath(problem.Path)
+		})
+		v.problems = append(v.problems, compareStructure(v.scan.manifest.selectEntries(include, nil), run.Manifest)...)
+	}
+	return run, processFiles(ctx, run.Manifest.Files, v.options.Concurrency, v.options.Progress, v.verifyFile)
+}
+
+func (v *verification) verifyFile(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
+	if v.scan != nil {
+		v.addProblem(file.GetLocalPath(), v.verifyLocalFile(ctx, *file))
+	}
+	err := v.verifyObject(ctx, *file, addBytes)
+	if ctx.Err() != nil {
+		return convertError(ctx, ctx.Err(), ErrUnavailable)
+	}
+	if errors.Is(err, ErrVersionChanged) || errors.Is(err, ErrUnreadable) || errors.Is(err, ErrChecksumMismatch) {
+		v.addProblem(file.GetLocalPath(), err)
+		return nil
+	}
+	return err
+}
+
+// verifyLocalFile accepts a file that the scan lacks or could not open, since that problem is already recorded.
+func (v *verification) verifyLocalFile(ctx context.Context, expected ManifestFile) error {
+	state := v.scan.getState(expected.GetLocalPath())
+	if state.ModifiedAt.IsZero() {
+		return nil
+	}
+	local, err := v.scan.describeFile(ctx, expected, expected.getSelection())
+	if err != nil {
+		return err
+	}
+	if err := describeDifference(local, expected); err != nil {
+		return fmt.Errorf("the local file differs: %w", err)
+	}
+	return nil
+}
+
+func (v *verification) verifyObject(ctx context.Context, expected ManifestFile, addBytes func(int64)) error {
+	key := joinKey(v.prefix, expected.Path)
+	if v.options.IsQuick {
+		info, err := v.client.Stat(ctx, v.bucket, key)
+		if info.PartCount == 0 {
+			return checkRunObject(info, err, expected)
+		}
+	}
+	verifier := newContentVerifier(expected, expected.getSelection())
+	return v.client.readRunFile(ctx, v.bucket, key, verifier, progressWriter{io.Discard, addBytes})
+}

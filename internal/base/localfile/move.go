@@ -1,0 +1,141 @@
+package localfile
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// fillDirectory moves the entries of stagingPath into directory. The marker is durable
+// before the first move, and is removed only once all moves, or their reversal, are durable.
+func fillDirectory(directory, stagingPath string, layout Layout) error {
+	markerPath := filepath.Join(directory, markerName)
+	err := os.Mkdir(markerPath, 0o777)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("directory %s %w: another download is filling it", directory, ErrNotEmpty)
+	}
+	if err != nil {
+		return err
+	}
+	err = checkNoUserEntries(directory, true)
+	if err == nil {
+		err = syncDirectory(directory)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(markerPath))
+	}
+	movedNames, moveErr := moveEntries(stagingPath, directory, layout)
+	if moveErr != nil {
+		for _, name := range movedNames {
+			if err := removeTree(filepath.Join(directory, name)); err != nil {
+				return errors.Join(moveErr, err)
+			}
+		}
+	}
+	return errors.Join(moveErr, removeMarker(directory))
+}
+
+// moveEntries returns the names that it moved, also after an error.
+func moveEntries(source, destination string, layout Layout) (movedNames []string, err error) {
+	entries, err := os.ReadDir(source)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		name := entry.Name()
+		movedPath := filepath.Join(destination, name)
+		if err := os.Rename(filepath.Join(source, name), movedPath); err != nil {
+			return movedNames, err
+		}
+		movedNames = append(movedNames, name)
+		attributes := layout.Directories[name]
+		if attributes.HasPermissions && (attributes.Permissions&0o200 == 0) {
+			if err := setDirectoryWritable(movedPath, false); err != nil {
+				return movedNames, err
+			}
+		}
+	}
+	return movedNames, nil
+}
+
+// setDirectoryWritable durably changes the owner's write permission. It ignores anything but a directory.
+func setDirectoryWritable(path string, isWritable bool) error {
+	info, err := os.Lstat(path)
+	if err != nil || !info.IsDir() || (info.Mode()&0o200 != 0) == isWritable {
+		return err
+	}
+	if err := ignoreFixedAttributes(os.Chmod(path, info.Mode()^0o200)); err != nil {
+		return err
+	}
+	return syncDirectory(path)
+}
+
+func removeMarker(directory string) error {
+	if err := syncDirectory(directory); err != nil {
+		return err
+	}
+	if err := os.Remove(filepath.Join(directory, markerName)); err != nil {
+		return err
+	}
+	return syncDirectory(directory)
+}
+
+// hasInterruptedMoves reports whether directory has the marker and
+// one staging directory, whose writer must then have created the marker.
+func hasInterruptedMoves(directory string) bool {
+	entries, _ := os.ReadDir(directory)
+	hasMarker := false
+	stagingCount := 0
+	for _, entry := range entries {
+		hasMarker = hasMarker || (entry.Name() == markerName)
+		if strings.HasPrefix(entry.Name(), stagingPrefix) {
+			stagingCount++
+		}
+	}
+	return hasMarker && (stagingCount == 1)
+}
+
+// reverseMoves undoes an interrupted fillDirectory. It moves nothing if directory holds a file that layout lacks.
+func reverseMoves(directory, stagingPath string, layout Layout) error {
+	names, err := listUserNames(directory, true)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := checkWithinLayout(directory, name, layout); err != nil {
+			return err
+		}
+	}
+	for _, name := range names {
+		movedPath := filepath.Join(directory, name)
+		if err := setDirectoryWritable(movedPath, true); err != nil {
+			return err
+		}
+		if err := os.Rename(movedPath, filepath.Join(stagingPath, name)); err != nil {
+			return err
+		}
+	}
+	return removeMarker(directory)
+}
+
+// checkWithinLayout fails with ErrNotEmpty if the entry name of directory is or holds a file that layout lacks.
+func checkWithinLayout(directory, name string, layout Layout) error {
+	return filepath.WalkDir(filepath.Join(directory, name), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		relativePath, err := filepath.Rel(directory, path)
+		if err != nil {
+			return err
+		}
+		_, isFile := layout.Files[filepath.ToSlash(relativePath)]
+		_, isLink := layout.LinkTargets[filepath.ToSlash(relativePath)]
+		if !isFile && !isLink {
+			return fmt.Errorf("directory %s %w: it holds %q", directory, ErrNotEmpty, relativePath)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,171 @@
+package localfile
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A staging directory is named stagingPrefix + DESTINATION-HOST-RANDOM, with hashes of the first two.
+const stagingPrefix = ".cpstore-download-"
+
+// errLocked means that a running process holds the lock of a staging directory.
+var errLocked = errors.New("another download is using it")
+
+// stagingDirectory holds a tree until it is complete. It outlives an interrupted writer, and the next writer of
+// the same destination continues it. That writer must be on the same host, because a network
+// file system need not show the lock of a running writer to other hosts.
+type stagingDirectory struct {
+	path string
+	// destinationPrefix begins the names of all staging directories of the destination.
+	destinationPrefix string
+	// lock is nil if the file system has no locks.
+	lock      *os.File
+	isResumed bool
+}
+
+// openStagingDirectory locks an abandoned staging directory of destinationName in parent, or creates one.
+func openStagingDirectory(parent, destinationName string) (*stagingDirectory, error) {
+	hostName, err := os.Hostname()
+	if err != nil {
+		return nil, err
+	}
+	s := &stagingDirectory{destinationPrefix: fmt.Sprintf("%s%016x-", stagingPrefix, xxh3.HashString(destinationName))}
+	hostPrefix := fmt.Sprintf("%s%016x-", s.destinationPrefix, xxh3.HashString(hostName))
+	for _, s.path = range listOwnDirectories(parent, hostPrefix) {
+		s.lock, err = lockDirectory(s.path)
+		if err == nil {
+			s.isResumed = true
+			return s, nil
+		}
+	}
+	s.path = filepath.Join(parent, hostPrefix+rand.Text())
+	if err := os.Mkdir(s.path, 0o777); err != nil {
+		return nil, err
+	}
+	s.lock, err = lockDirectory(s.path)
+	if errors.Is(err, errLocked) {
+		return nil, fmt.Errorf("lock %s: %w", s.path, err)
+	}
+	return s, nil
+}
+
+// listOwnDirectories returns the paths of this user's directories in parent whose names begin with prefix.
+// It returns none for a parent that may be written but not read.
+func listOwnDirectories(parent, prefix string) (paths []string) {
+	entries, _ := os.ReadDir(parent)
+	for _, entry := range entries {
+		if !entry.IsDir() || !strings.HasPrefix(entry.Name(), prefix) {
+			continue
+		}
+		info, err := entry.Info()
+		if err == nil && isOwnedByUser(info) {
+			paths = append(paths, filepath.Join(parent, entry.Name()))
+		}
+	}
+	return paths
+}
+
+// buildTree fills the directory with content, and makes it durable. See finishDirectories for keepsMovable.
+func (s *stagingDirectory) buildTree(ctx context.Context, content Content, keepsMovable bool) error {
+	root, err := os.OpenRoot(s.path)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	tree := &Tree{
+		root: root, layout: content.Layout, hasDefaultACL: hasDefaultACL(s.path),
+		partialPaths: map[string]bool{}, directoryPaths: map[string]bool{".": true},
+	}
+	if err := tree.pruneDirectory("."); err != nil {
+		return err
+	}
+	if err := content.WriteFiles(tree); err != nil {
+		return err
+	}
+	if err := tree.createRemainingEntries(ctx); err != nil {
+		return err
+	}
+	return tree.finishDirectories(keepsMovable)
+}
+
+// pruneDirectory removes all entries below directoryPath except
+// the layout's files, which it makes writable and adds to partialPaths.
+func (t *Tree) pruneDirectory(directoryPath string) error {
+	directory, err := t.root.Open(directoryPath)
+	if err != nil {
+		return err
+	}
+	entries, err := directory.Readdir(0)
+	if err := errors.Join(err, directory.Close()); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if err := t.pruneEntry(path.Join(directoryPath, entry.Name()), entry.Mode()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Tree) pruneEntry(entryPath string, mode fs.FileMode) error {
+	_, isListed := t.layout.Files[entryPath]
+	if isListed && mode.IsRegular() {
+		t.partialPaths[entryPath] = true
+		return ignoreFixedAttributes(t.root.Chmod(entryPath, mode|0o600))
+	}
+	if mode.IsDir() {
+		if err := ignoreFixedAttributes(t.root.Chmod(entryPath, mode|0o700)); err != nil {
+			return err
+		}
+		earlierCount := len(t.partialPaths)
+		err := t.pruneDirectory(entryPath)
+		if err != nil || len(t.partialPaths) > earlierCount {
+			return err
+		}
+	}
+	return t.root.Remove(entryPath)
+}
+
+// removeTree is os.RemoveAll that also removes read-only directories.
+func removeTree(treePath string) error {
+	err := os.RemoveAll(treePath)
+	if !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	info, err := os.Lstat(treePath)
+	if err != nil {
+		return err
+	}
+	parent, err := os.OpenRoot(filepath.Dir(treePath))
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	emptyTree := &Tree{root: parent}
+	return emptyTree.pruneEntry(filepath.Base(treePath), info.Mode())
+}
+
+// release unlocks the directory. After success it removes every staging directory of the destination, since no
+// other writer can succeed any more. After an error it removes this one, unless a later call can use its content.
+func (s *stagingDirectory) release(writeErr error, content Content) {
+	defer s.lock.Close()
+	switch {
+	case writeErr == nil:
+		for _, stagingPath := range listOwnDirectories(filepath.Dir(s.path), s.destinationPrefix) {
+			_ = removeTree(stagingPath)
+		}
+	case content.IsTransient(writeErr):
+		_ = os.Remove(s.path) // It fails unless the directory is empty.
+	default:
+		_ = removeTree(s.path)
+	}
+}

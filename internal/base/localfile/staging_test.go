@@ -1,0 +1,59 @@
+package localfile
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStagingDirectoryIsResumedOnlyOnceItIsUnlocked(t *testing.T) {
+	parent := t.TempDir()
+	openStaging := func(destinationName string) *stagingDirectory {
+		staging, err := openStagingDirectory(parent, destinationName)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = staging.lock.Close() })
+		return staging
+	}
+	first := openStaging("run")
+	require.NotEqual(t, first.path, openStaging("run").path)
+	require.NoError(t, first.lock.Close())
+	require.NotEqual(t, first.path, openStaging("other").path)
+	require.Equal(t, first.path, openStaging("run").path)
+}
+
+func TestInterruptedMovesAreResumed(t *testing.T) {
+	directory := t.TempDir()
+	partialCount := 0
+	countPartial := func(_ *os.File, isPartial bool) error {
+		if isPartial {
+			partialCount++
+		}
+		return nil
+	}
+	content := Content{
+		Layout:      Layout{Files: map[string]Attributes{"moved": {}, "staged": {}}},
+		IsTransient: func(error) bool { return true },
+		WriteFiles: func(tree *Tree) error {
+			return errors.Join(tree.WriteFile("moved", countPartial), tree.WriteFile("staged", countPartial))
+		},
+	}
+	staging, err := openStagingDirectory(directory, ".")
+	require.NoError(t, err)
+	require.NoError(t, staging.lock.Close())
+	require.NoError(t, os.Mkdir(filepath.Join(directory, markerName), 0o700))
+	for _, path := range []string{staging.path + "/staged", directory + "/moved", directory + "/notes"} {
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+	}
+
+	require.ErrorIs(t, WriteDirectory(t.Context(), directory, content), ErrNotEmpty)
+	require.Equal(t, markerName+" moved notes", listVisibleNames(directory))
+
+	require.NoError(t, os.Remove(directory+"/notes"))
+	require.NoError(t, WriteDirectory(t.Context(), directory, content))
+	require.Equal(t, "moved staged", listVisibleNames(directory))
+	require.Equal(t, 2, partialCount)
+	require.NoDirExists(t, staging.path)
+}

@@ -1,0 +1,31 @@
+package localfile
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/windows"
+)
+
+// lockDirectory returns a handle with write access to the directory, which denies that access to other handles.
+func lockDirectory(path string) (*os.File, error) {
+	encodedPath, err := windows.UTF16PtrFromString(path)
+	if err != nil {
+		return nil, err
+	}
+	const shareMode = windows.FILE_SHARE_READ | windows.FILE_SHARE_DELETE
+	handle, err := windows.CreateFile(
+		encodedPath, windows.FILE_WRITE_DATA, shareMode, nil,
+		windows.OPEN_EXISTING, windows.FILE_FLAG_BACKUP_SEMANTICS, 0)
+	if errors.Is(err, windows.ERROR_SHARING_VIOLATION) {
+		return nil, errLocked
+	}
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(handle), path), nil
+}
+
+// isOwnedByUser leaves the decision to the ACL, which lockDirectory is subject to.
+func isOwnedByUser(fs.FileInfo) bool { return true }
