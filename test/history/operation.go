@@ -60,7 +60,7 @@ type Operation struct {
 	WriteID client.WriteID `json:"write_id,omitzero"`
 	Size    int64          `json:"size,omitempty"`
 
-	// IsWriteOnce marks a put that must fail if the key has ever existed.
+	// IsWriteOnce marks a put that must fail if the key has ever existed: its size, and so its content, is unique.
 	IsWriteOnce  bool   `json:"is_write_once,omitempty"`
 	IfAbsent     bool   `json:"if_absent,omitempty"`
 	IfVersion    uint64 `json:"if_version,omitempty"`

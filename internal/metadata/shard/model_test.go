@@ -48,6 +48,8 @@ type model struct {
 	reads    []*modelRead
 	objects  map[string]modelObject
 	outcomes map[string]*protocol.Outcome
+	// requiredContents holds the result of describeContent for each key that accepts no other.
+	requiredContents map[string]string
 	// attached maps a part ID and an offset to the last attempt that was attached there.
 	attached map[string][]byte
 	staged   []fragmentCopy
@@ -112,6 +114,11 @@ func (m *model) checkOutcome(command *protocol.Command, outcome *protocol.Outcom
 		require.Equal(m.t, kindFailed, outcome.Kind)
 		return
 	}
+	isAccepted := m.applyImmutability(command)
+	if !isAccepted {
+		require.Equal(m.t, kindFailed, outcome.Kind)
+		return
+	}
 	require.Equal(m.t, []any{kindCommitted, m.index, current}, []any{outcome.Kind, outcome.Version, outcome.PreviousVersion})
 	object := modelObject{version: m.index}
 	if commit.GetStripe() != nil {
@@ -127,8 +134,35 @@ func (m *model) checkOutcome(command *protocol.Command, outcome *protocol.Outcom
 	}
 }
 
+// drawContent selects one of two contents of the object's size. Its checksum also depends on the part count.
+func (m *model) drawContent(object *protocol.Object) {
+	object.Crc64 = drawElement(m, "content", []uint64{2, 1}) * min(object.Size, 1)
+	object.Checksum = fmt.Append(nil, object.Crc64, object.PartCount)
+	object.IsImmutable = drawElement(m, "isImmutable", []bool{true, false, false})
+}
+
+func describeContent(object *protocol.Object) string { return fmt.Sprint(object.Size, object.Crc64) }
+
+// applyImmutability reports whether a write whose condition holds commits, and then updates requiredContents.
+func (m *model) applyImmutability(command *protocol.Command) (isAccepted bool) {
+	object := command.GetCommit().GetObject()
+	required, isProtected := m.requiredContents[command.Key]
+	switch {
+	case (object != nil) && isProtected && (m.revision >= protocol.Revision2):
+		return describeContent(object) == required
+	case (object != nil) && isProtected && m.isWriteOnce:
+		return false
+	case (object != nil) && (object.IsImmutable || m.isWriteOnce):
+		m.requiredContents[command.Key] = describeContent(object)
+	case !m.isWriteOnce:
+		delete(m.requiredContents, command.Key)
+	}
+	return true
+}
+
 func (m *model) sendCommit(command *protocol.Command, stagedStripes ...*protocol.Stripe) {
 	commit := command.GetCommit()
+	m.drawContent(commit.Object)
 	commit.Condition = drawElement(m, "condition", []*protocol.Condition{{IfAbsent: true}, {IfVersion: m.objects[command.Key].version}, nil})
 	if rapid.Bool().Draw(m.rapidT, "isV8") {
 		commit.Write = m.newWriteV8()
@@ -336,6 +370,8 @@ func TestShardAgreesWithModel(t *testing.T) {
 			objects: map[string]modelObject{}, outcomes: map[string]*protocol.Outcome{}, attached: map[string][]byte{},
 			verdicts: map[fragmentCopy]protocol.Verdict{}, undeleted: map[fragmentCopy]bool{},
 		}
+		m.requiredContents = map[string]string{}
+		m.isWriteOnce = drawElement(m, "isWriteOnce", []bool{true, false, false, false})
 		// With few slots, rows evict each other; with many, they stay cached.
 		m.cachedRowCount = rapid.SampledFrom([]int{1, 4, 1024}).Draw(t, "cachedRowCount")
 		m.reload()

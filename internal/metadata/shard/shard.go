@@ -1,6 +1,3 @@
-// Package shard is the replicated state machine of one metadata shard: versions,
-// write outcomes, uploads, and the state of every fragment. It is deterministic
-// and uses no network and no clock.
 package shard
 
 import (

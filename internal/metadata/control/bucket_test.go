@@ -1,0 +1,32 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
+)
+
+func TestDuplicateBucketUpdateDoesNotUndoLaterOne(t *testing.T) {
+	f := newMapFixture(t)
+	newRequest := func(isDisabled bool) *protocol.UpdateBucketRequest {
+		return &protocol.UpdateBucketRequest{
+			BucketId: testBucketID, KnownEpoch: f.Epoch(), IsRangeGuardDisabled: &isDisabled,
+		}
+	}
+	updateBucket := func(request *protocol.UpdateBucketRequest) error {
+		return f.commit(func(d *draft) error { return d.updateBucket(request) })
+	}
+	testutil.RequireCode(t, protocol.Code_BUCKET_NOT_FOUND, updateBucket(newRequest(true)))
+	require.NoError(t, f.createBucket(&protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{1}}))
+	first := newRequest(true)
+	require.NoError(t, updateBucket(first))
+	require.NoError(t, updateBucket(first))
+	require.True(t, f.BucketByName("runs").IsRangeGuardDisabled)
+
+	require.NoError(t, updateBucket(newRequest(false)))
+	testutil.RequireCode(t, protocol.Code_PRECONDITION_FAILED, updateBucket(first))
+	require.False(t, f.BucketByName("runs").IsRangeGuardDisabled)
+}
