@@ -28,6 +28,10 @@ func listTargetBenchmarks() []runner.Benchmark {
 		newBenchmark("Target/Pause/metadata", benchmarkPause, pausedProcesses{role: "metadata", count: 1}),
 		{Name: "Target/Overload", F: benchmarkOverload},
 		{Name: "Target/Contention", F: benchmarkContention},
+		newBenchmark("Target/Watch/own-prefixes", benchmarkWatchLatency, nil),
+		newBenchmark("Target/Watch/one-prefix", benchmarkWatchLatency,
+			[]string{"--watch-prefixes=1", "--watch-interval=1s"}),
+		{Name: "Target/Watch/throughput", F: benchmarkWatchThroughput},
 	}
 }
 
