@@ -92,7 +92,11 @@ func (c *call) findAccessKey() (*protocol.AccessKey, error) {
 	keyID := c.authorization.AccessKey
 	if view := c.Router.View(); keyID != protocol.NodeKeyID && (view == nil || view.Key(keyID) == nil) {
 		// The key may be newer than the cached map, which GetSecrets refreshes.
-		if _, err := c.Router.GetSecrets(c.ctx, keyID); err != nil && protocol.GetCode(err) != protocol.Code_UNAUTHENTICATED {
+		_, err := c.Router.GetSecrets(c.ctx, keyID)
+		if protocol.FindUnformedClusterError(err) != nil {
+			return nil, apierror.ServiceUnavailable.Errorf("%v", err)
+		}
+		if (err != nil) && (protocol.GetCode(err) != protocol.Code_UNAUTHENTICATED) {
 			return nil, apierror.ServiceUnavailable.Errorf("the access key is not cached and the cluster map is unavailable")
 		}
 	}

@@ -34,3 +34,12 @@ func GetCode(err error) Code {
 	}
 	return Code_INTERNAL
 }
+
+// FindUnformedClusterError returns the first Error in err's chain if it has is_cluster_unformed set, and otherwise nil.
+func FindUnformedClusterError(err error) error {
+	protocolError, _ := errors.AsType[*Error](err)
+	if !protocolError.GetIsClusterUnformed() {
+		return nil
+	}
+	return protocolError
+}

@@ -334,9 +334,11 @@ type Error struct {
 	// With NOT_LEADER: the node that probably leads, or 0.
 	LeaderNodeId uint32 `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	// With a lookup's NOT_FOUND: as LookupResponse.route.
-	Route         *LookupRoute `protobuf:"bytes,8,opt,name=route,proto3" json:"route,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Route *LookupRoute `protobuf:"bytes,8,opt,name=route,proto3" json:"route,omitempty"`
+	// With UNAVAILABLE: the cluster has not formed, and message says why.
+	IsClusterUnformed bool `protobuf:"varint,12,opt,name=is_cluster_unformed,json=isClusterUnformed,proto3" json:"is_cluster_unformed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -395,6 +397,13 @@ func (x *Error) GetRoute() *LookupRoute {
 		return x.Route
 	}
 	return nil
+}
+
+func (x *Error) GetIsClusterUnformed() bool {
+	if x != nil {
+		return x.IsClusterUnformed
+	}
+	return false
 }
 
 // LookupRoute tells clients where to send the lookups of a busy shard. It affects only performance.
@@ -641,12 +650,13 @@ var File_rpc_proto protoreflect.FileDescriptor
 
 const file_rpc_proto_rawDesc = "" +
 	"\n" +
-	"\trpc.proto\x12\acpstore\"\x96\x01\n" +
+	"\trpc.proto\x12\acpstore\"\xc6\x01\n" +
 	"\x05Error\x12!\n" +
 	"\x04code\x18\x01 \x01(\x0e2\r.cpstore.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eleader_node_id\x18\x03 \x01(\rR\fleaderNodeId\x12*\n" +
-	"\x05route\x18\b \x01(\v2\x14.cpstore.LookupRouteR\x05route\"N\n" +
+	"\x05route\x18\b \x01(\v2\x14.cpstore.LookupRouteR\x05route\x12.\n" +
+	"\x13is_cluster_unformed\x18\f \x01(\bR\x11isClusterUnformed\"N\n" +
 	"\vLookupRoute\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"2\n" +

@@ -28,6 +28,7 @@ func (m *Error) CloneVT() *Error {
 	r.Message = m.Message
 	r.LeaderNodeId = m.LeaderNodeId
 	r.Route = m.Route.CloneVT()
+	r.IsClusterUnformed = m.IsClusterUnformed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -146,6 +147,9 @@ func (this *Error) EqualVT(that *Error) bool {
 		return false
 	}
 	if !this.Route.EqualVT(that.Route) {
+		return false
+	}
+	if this.IsClusterUnformed != that.IsClusterUnformed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -296,6 +300,16 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsClusterUnformed {
+		i--
+		if m.IsClusterUnformed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Route != nil {
 		size, err := m.Route.MarshalToSizedBufferVT(dAtA[:i])
@@ -582,6 +596,9 @@ func (m *Error) SizeVT() (n int) {
 		l = m.Route.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsClusterUnformed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -807,6 +824,26 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClusterUnformed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClusterUnformed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

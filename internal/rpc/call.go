@@ -167,6 +167,7 @@ func ConvertError(err error) *protocol.Error {
 	if cause, hasCode := errors.AsType[*protocol.Error](err); hasCode {
 		result.Code, result.LeaderNodeId = cause.Code, cause.LeaderNodeId
 		result.Route = cause.Route
+		result.IsClusterUnformed = cause.IsClusterUnformed
 	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		result.Code = protocol.Code_OUTCOME_UNKNOWN
 	}

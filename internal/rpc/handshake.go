@@ -144,10 +144,11 @@ func verifyClient(
 		return nil, err
 	}
 	secrets, err := getSecrets(ctx, hello.KeyId)
-	if code := protocol.GetCode(err); err != nil && code != protocol.Code_UNAUTHENTICATED {
-		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "cannot verify the access key: %.512v", err)
-	} else if err != nil {
+	if (protocol.GetCode(err) == protocol.Code_UNAUTHENTICATED) || (protocol.FindUnformedClusterError(err) != nil) {
 		return nil, err
+	}
+	if err != nil {
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "cannot verify the access key: %.512v", err)
 	}
 	index := slices.IndexFunc(secrets, func(secret string) bool {
 		return secret != "" && hmac.Equal(response.Proof, computeProof(secret, clientProofLabel, transcript))

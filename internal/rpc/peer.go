@@ -61,6 +61,10 @@ func (p *peer) submit(f *frame, pending *Pending, isBulk bool) error {
 
 // newDialError describes a request that was not sent because there is no connection.
 func newDialError(address string, cause error) error {
+	unformedError := protocol.FindUnformedClusterError(cause)
+	if unformedError != nil {
+		return unformedError
+	}
 	code := protocol.Code_UNAVAILABLE
 	if errors.Is(cause, ErrLocalResource) {
 		return fmt.Errorf("%w: %w", protocol.Errorf(code, "open a connection"), cause)

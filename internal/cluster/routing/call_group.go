@@ -284,5 +284,6 @@ func (c *groupCall) newStopError(ctx context.Context) error {
 	if c.cache.groupID == protocol.ControlGroupID {
 		operation = fmt.Sprintf("%s on the control group", c.request.Method)
 	}
-	return newRetryStopError(operation, c.mayHaveTakenEffect, c.lastError, c.router.getStopCause(ctx))
+	lastError := cmp.Or(c.router.GetUnformedClusterError(), c.lastError)
+	return newRetryStopError(operation, c.mayHaveTakenEffect, lastError, c.router.getStopCause(ctx))
 }

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -37,9 +38,7 @@ func (r *Router) Refresh(ctx context.Context) (*clustermap.View, error) {
 		case err == nil:
 			return r.View(), nil
 		case ctx.Err() != nil || r.ctx.Err() != nil:
-			if lastError == nil {
-				lastError = r.getWatchError()
-			}
+			lastError = cmp.Or(r.GetUnformedClusterError(), lastError, r.getWatchError())
 			return nil, newRetryStopError("refresh the cluster map", false, lastError, r.getStopCause(ctx))
 		case !isRetryable(err):
 			return nil, err

@@ -217,9 +217,14 @@ func (r *Router) GetSecrets(ctx context.Context, keyID string) ([]string, error)
 	if keyID == protocol.NodeKeyID && r.options.Credential.KeyID == protocol.NodeKeyID {
 		return []string{r.options.Credential.Secret}, nil
 	}
+	unformedError := r.GetUnformedClusterError()
+	if unformedError != nil {
+		return nil, unformedError
+	}
 	if view := r.View(); view == nil || view.Key(keyID) == nil {
 		if err := r.awaitRefresh(ctx, r.lazyRefresh); err != nil {
-			return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "the access key is not in the cached cluster map: %v", err)
+			err = protocol.Errorf(protocol.Code_UNAVAILABLE, "cannot read the cluster map: %v", err)
+			return nil, cmp.Or(r.GetUnformedClusterError(), err)
 		}
 	}
 	switch key := r.View().Key(keyID); {

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -47,11 +48,22 @@ func (r *Router) getWatchError() error {
 	return r.watchError
 }
 
+// GetUnformedClusterError returns a metadata server's explanation of why there is no map yet, or nil.
+func (r *Router) GetUnformedClusterError() error {
+	if r.View() != nil {
+		return nil
+	}
+	return protocol.FindUnformedClusterError(r.getWatchError())
+}
+
 func (r *Router) setWatchError(err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err != nil && r.watchError == nil && r.ctx.Err() == nil {
 		r.options.Logger.Debug("no metadata server provides the cluster map", "error", err)
+	}
+	if (protocol.FindUnformedClusterError(err) != nil) && (protocol.FindUnformedClusterError(r.watchError) == nil) {
+		r.options.Logger.Warn("waiting for the cluster map", "error", err)
 	}
 	r.watchError = err
 	r.broadcastLocked()
@@ -118,7 +130,12 @@ func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, err
 			if err == nil {
 				return ended.address, nil
 			}
-			if lastError = err; protocol.GetCode(err) == protocol.Code_UNAUTHENTICATED {
+			if (view == nil) && (protocol.FindUnformedClusterError(err) != nil) {
+				// The missing server may delay the end of this poll beyond a caller's deadline.
+				r.setWatchError(err)
+			}
+			lastError = cmp.Or(protocol.FindUnformedClusterError(lastError), err)
+			if protocol.GetCode(err) == protocol.Code_UNAUTHENTICATED {
 				refusals = append(refusals, err)
 			}
 		}
@@ -147,7 +164,8 @@ func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, err
 		case <-hedgeTimer:
 			isHedgeDue = true
 		case <-ctx.Done():
-			return "", protocol.Errorf(protocol.Code_UNAVAILABLE, "no answer to WATCH_MAP within %s", watchTimeout)
+			err := protocol.Errorf(protocol.Code_UNAVAILABLE, "no answer to WATCH_MAP within %s", watchTimeout)
+			return "", cmp.Or[error](protocol.FindUnformedClusterError(lastError), err)
 		}
 	}
 }

@@ -20,7 +20,7 @@ func (m *Member) discoverAddresses(ctx context.Context) {
 	for _, seed := range m.options.Router.ListUnrecordedSeeds() {
 		calls.Go(func() {
 			var peer protocol.GetGenesisResponse
-			hasAnswered := m.callPeer(ctx, seed, protocol.Method_GET_GENESIS, &protocol.GetGenesisRequest{}, &peer)
+			hasAnswered := m.callPeer(ctx, seed, protocol.Method_GET_GENESIS, &protocol.GetGenesisRequest{}, &peer) == nil
 			if hasAnswered {
 				mutex.Lock()
 				defer mutex.Unlock()

@@ -58,6 +58,8 @@ func (m *Member) discoverCluster(ctx context.Context) error {
 	if m.hasQuarantine {
 		return m.saveRecord(nil, nil)
 	}
+	startTime := time.Now()
+	defer m.unformedError.Store(nil)
 	var previousPoll genesisPoll
 	return m.pollUntil(ctx, "waiting for the initial metadata servers", func() (bool, error) {
 		reportCount := m.getUnformedReportCount()
@@ -65,6 +67,9 @@ func (m *Member) discoverCluster(ctx context.Context) error {
 		isStable := !slices.Contains(poll.nodes, nil) && poll.isFormed == previousPoll.isFormed &&
 			slices.EqualFunc(poll.nodes, previousPoll.nodes, (*protocol.Node).EqualVT)
 		previousPoll = poll
+		if time.Since(startTime) >= formationGracePeriod {
+			m.reportMissingServers(poll)
+		}
 		switch {
 		case poll.genesis != nil:
 			return m.adoptGenesis(poll.genesis, reportCount)
@@ -86,13 +91,16 @@ func (m *Member) isSuperseded() bool {
 // genesisPoll is what the initial servers know together.
 type genesisPoll struct {
 	// nodes has one element per initial server, nil if the server did not answer.
-	nodes    []*protocol.Node
+	nodes []*protocol.Node
+	// failures has the error of each server that did not answer, at the same index.
+	failures []error
 	genesis  *protocol.ClusterMap
 	isFormed bool
 }
 
 func (m *Member) pollInitialServers(ctx context.Context, isCoordinator bool) (poll genesisPoll) {
 	responses := make([]*protocol.GetGenesisResponse, len(m.options.InitialAddresses))
+	poll.failures = make([]error, len(responses))
 	var calls sync.WaitGroup
 	for index, address := range m.options.InitialAddresses {
 		if address == m.options.Node.Address {
@@ -101,7 +109,9 @@ func (m *Member) pollInitialServers(ctx context.Context, isCoordinator bool) (po
 		}
 		calls.Go(func() {
 			response := new(protocol.GetGenesisResponse)
-			if m.callPeer(ctx, address, protocol.Method_GET_GENESIS, &protocol.GetGenesisRequest{IsCoordinator: isCoordinator}, response) {
+			request := &protocol.GetGenesisRequest{IsCoordinator: isCoordinator}
+			poll.failures[index] = m.callPeer(ctx, address, protocol.Method_GET_GENESIS, request, response)
+			if poll.failures[index] == nil {
 				responses[index] = response
 			}
 		})
@@ -117,8 +127,10 @@ func (m *Member) pollInitialServers(ctx context.Context, isCoordinator bool) (po
 	return poll
 }
 
-// callPeer reports whether the peer answered in time.
-func (m *Member) callPeer(ctx context.Context, address string, method protocol.Method, request, response rpc.Message) bool {
+// callPeer fails unless the peer answers within peerTimeout.
+func (m *Member) callPeer(
+	ctx context.Context, address string, method protocol.Method, request, response rpc.Message,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	payload, err := m.options.Router.Pool().Call(ctx, address, rpc.Request{Method: method, Message: request, Response: response})
@@ -126,7 +138,7 @@ func (m *Member) callPeer(ctx context.Context, address string, method protocol.M
 	if code := protocol.GetCode(err); code == protocol.Code_UNAUTHENTICATED || code == protocol.Code_PERMISSION_DENIED {
 		m.refusalLog.Do(func() { m.options.Logger.Warn("a peer refused this node", "address", address, "error", err) })
 	}
-	return err == nil
+	return err
 }
 
 func (m *Member) getUnformedReportCount() uint64 {

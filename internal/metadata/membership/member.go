@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
@@ -51,8 +52,10 @@ type Member struct {
 	// hasQuarantine is set if a quarantined store exists, which proves that the cluster does.
 	hasQuarantine bool
 	// self is this server's node in the map. Join sets it.
-	self       *protocol.Node
-	refusalLog rate.Sometimes
+	self                         *protocol.Node
+	refusalLog, missingServerLog rate.Sometimes
+	// unformedError is set while initial servers are missing and no other knows of a cluster.
+	unformedError atomic.Pointer[protocol.Error]
 
 	// mutex guards the fields below against RPC handlers. Their only writer reads them without it.
 	mutex sync.Mutex
@@ -70,6 +73,7 @@ type Member struct {
 // GET_GENESIS and GET_WITNESS. The Raft host stays inert until Join returns.
 func Open(options Options) (*Member, error) {
 	m := &Member{options: options, refusalLog: rate.Sometimes{Interval: waitLogInterval}}
+	m.missingServerLog.Interval = waitLogInterval
 	err := m.openStore()
 	if isUnusable(err) {
 		err = m.replaceStore(err)
@@ -79,6 +83,7 @@ func Open(options Options) (*Member, error) {
 	}
 	options.Agent.AddWitnessSource(m.getWitnessedCount)
 	rpc.Handle(options.Server, protocol.Method_GET_GENESIS, rpc.AccessNode, m.handleGetGenesis)
+	rpc.HandleAsync(options.Server, protocol.Method_WATCH_MAP, rpc.AccessKey, m.refuseWatchMap)
 	return m, nil
 }
 

@@ -94,14 +94,15 @@ func (m *Member) queryWitness(ctx context.Context, view *clustermap.View, node *
 	var peer protocol.GetGenesisResponse
 	address := m.options.Router.GetAddress(node)
 	if node.Role == protocol.Role_ROLE_METADATA {
-		hasAnswered := m.callPeer(ctx, address, protocol.Method_GET_GENESIS, &protocol.GetGenesisRequest{}, &peer)
+		hasAnswered := m.callPeer(ctx, address, protocol.Method_GET_GENESIS, &protocol.GetGenesisRequest{}, &peer) == nil
 		if !hasAnswered {
 			return witnessAnswer{}, false
 		}
 	}
 	var response protocol.GetWitnessResponse
 	request := &protocol.GetWitnessRequest{StoreId: m.host.StoreID(), KnownEpoch: view.Epoch()}
-	if !m.callPeer(ctx, address, protocol.Method_GET_WITNESS, request, &response) {
+	err := m.callPeer(ctx, address, protocol.Method_GET_WITNESS, request, &response)
+	if err != nil {
 		return witnessAnswer{}, false
 	}
 	if response.Changes != nil {
