@@ -143,7 +143,7 @@ func benchmarkPause(b *testing.B, paused pausedProcesses) {
 	reportFailures(b, result)
 }
 
-// benchmarkOverload has 900 clients offer twice the ceiling, which is their rate with 256 operations in flight.
+// benchmarkOverload has 900 clients offer twice the ceiling, which is their higher rate in two closed loops.
 // The servers have a quarter of the cores and the generators the rest, so that the excess reaches the servers.
 func benchmarkOverload(b *testing.B) {
 	const recoverySeconds = 2
@@ -155,7 +155,11 @@ func benchmarkOverload(b *testing.B) {
 		return startCluster(b, nil)
 	}
 	flags := []string{"--clients=900", fmt.Sprint("--processes=", max(serverCoreCount, 2))}
-	ceiling := startPinnedCluster().measureBaseline(flags...).OpsPerSecond
+	var ceiling float64
+	for _, concurrencyFlag := range []string{"--concurrency=256", "--concurrency=1800"} {
+		closedLoop := startPinnedCluster().measureBaseline(slices.Concat(flags, []string{concurrencyFlag})...)
+		ceiling = max(ceiling, closedLoop.OpsPerSecond)
+	}
 	schedule := newOverloadSchedule(ceiling/2, 2*ceiling)
 	c := startPinnedCluster()
 	result := c.startLoad(slices.Concat(flags, schedule)...).waitForResult()
