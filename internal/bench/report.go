@@ -1,11 +1,10 @@
 package bench
 
 import (
-	"maps"
 	"math"
-	"math/bits"
-	"slices"
 	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/histogram"
 )
 
 type operationKind uint8
@@ -51,29 +50,6 @@ type sample struct {
 	kind                  operationKind
 }
 
-// histogram counts latencies by their value in microseconds, rounded up to 8
-// significant bits (under 1%). It is sparse, so one for each second stays small.
-type histogram map[int64]int64
-
-func (h histogram) add(latency time.Duration) {
-	microseconds := max(latency.Microseconds(), 0)
-	mask := int64(1)<<max(bits.Len64(uint64(microseconds))-8, 0) - 1
-	h[microseconds|mask]++
-}
-
-// getQuantileMs returns 0 for an empty histogram.
-func (h histogram) getQuantileMs(quantile float64) float64 {
-	remaining := int64(math.Ceil(quantile * float64(h.getCount())))
-	for _, microseconds := range slices.Sorted(maps.Keys(h)) {
-		if remaining -= h[microseconds]; remaining <= 0 {
-			return float64(microseconds) / 1000
-		}
-	}
-	return 0
-}
-
-func (h histogram) getCount() int64 { return sumValues(h) }
-
 func sumValues[Key comparable](counts map[Key]int64) (total int64) {
 	for _, count := range counts {
 		total += count
@@ -83,23 +59,21 @@ func sumValues[Key comparable](counts map[Key]int64) (total int64) {
 
 // interval holds the operations that ended in some span of time.
 type interval struct {
-	Latencies  [kindCount]histogram
+	Latencies  [kindCount]histogram.Histogram
 	ByteCounts [kindCount]int64
 }
 
 func newInterval() *interval {
 	created := new(interval)
 	for kind := range kindCount {
-		created.Latencies[kind] = histogram{}
+		created.Latencies[kind] = histogram.Histogram{}
 	}
 	return created
 }
 
 func (i *interval) merge(other *interval) {
 	for kind := range kindCount {
-		for microseconds, count := range other.Latencies[kind] {
-			i.Latencies[kind][microseconds] += count
-		}
+		i.Latencies[kind].AddHistogram(other.Latencies[kind])
 		i.ByteCounts[kind] += other.ByteCounts[kind]
 	}
 }
@@ -115,7 +89,7 @@ func mergeIntervals(intervals []*interval) *interval {
 func (i *interval) countOperations() (total int64) {
 	for kind := range kindCount {
 		if kind.isCounted() {
-			total += i.Latencies[kind].getCount()
+			total += i.Latencies[kind].GetCount()
 		}
 	}
 	return total
@@ -153,7 +127,7 @@ func (p *phase) addSamples(samples []sample) (operationCount int64) {
 			secondIndex := int((next.end - p.Start) / int64(time.Second))
 			bin = p.Seconds[min(secondIndex, len(p.Seconds)-1)]
 		}
-		bin.Latencies[next.kind].add(time.Duration(next.end - next.start))
+		bin.Latencies[next.kind].AddLatency(time.Duration(next.end - next.start))
 		bin.ByteCounts[next.kind] += next.byteCount
 		if next.kind.isCounted() {
 			operationCount++

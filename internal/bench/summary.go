@@ -85,7 +85,7 @@ func (r *Report) computeTotals() totals {
 // checkSendDelay returns a warning if the generators started an open loop's operations late.
 func (t totals) checkSendDelay() []string {
 	const maxSendDelayMs = 100
-	delayMs := t.withDrain.Latencies[kindSend].getQuantileMs(0.99)
+	delayMs := t.withDrain.Latencies[kindSend].GetQuantileMs(0.99)
 	if delayMs <= maxSendDelayMs {
 		return nil
 	}
@@ -97,10 +97,10 @@ func (t totals) computeFigures() Figures {
 	gets := t.withDrain.Latencies[kindGet]
 	return Figures{
 		OpsPerSecond: divide(float64(t.inWindow.countOperations()), t.seconds),
-		PutP50Ms:     puts.getQuantileMs(0.5),
-		PutP99Ms:     puts.getQuantileMs(0.99),
-		GetP50Ms:     gets.getQuantileMs(0.5),
-		GetP99Ms:     gets.getQuantileMs(0.99),
+		PutP50Ms:     puts.GetQuantileMs(0.5),
+		PutP99Ms:     puts.GetQuantileMs(0.99),
+		GetP50Ms:     gets.GetQuantileMs(0.5),
+		GetP99Ms:     gets.GetQuantileMs(0.99),
 	}
 }
 
@@ -111,13 +111,13 @@ func (t totals) summarizeOperations() map[string]OperationResult {
 			continue
 		}
 		operations[kindNames[kind]] = OperationResult{
-			Count:        latencies.getCount(),
-			PerSecond:    divide(float64(t.inWindow.Latencies[kind].getCount()), t.secondsByKind[kind]),
+			Count:        latencies.GetCount(),
+			PerSecond:    divide(float64(t.inWindow.Latencies[kind].GetCount()), t.secondsByKind[kind]),
 			MiBPerSecond: divide(float64(t.inWindow.ByteCounts[kind])/(1<<20), t.secondsByKind[kind]),
-			P50Ms:        latencies.getQuantileMs(0.5),
-			P99Ms:        latencies.getQuantileMs(0.99),
-			P999Ms:       latencies.getQuantileMs(0.999),
-			MaxMs:        latencies.getQuantileMs(1),
+			P50Ms:        latencies.GetQuantileMs(0.5),
+			P99Ms:        latencies.GetQuantileMs(0.99),
+			P999Ms:       latencies.GetQuantileMs(0.999),
+			MaxMs:        latencies.GetQuantileMs(1),
 			Histogram:    latencies,
 		}
 	}
@@ -155,13 +155,13 @@ func summarizeSecond(index int, second *interval) Second {
 	gets := second.Latencies[kindGet]
 	return Second{
 		Index:          index,
-		SentCount:      second.Latencies[kindSend].getCount(),
+		SentCount:      second.Latencies[kindSend].GetCount(),
 		OperationCount: second.countOperations(),
-		FailedCount:    second.Latencies[kindFailed].getCount(),
-		RefusedCount:   second.Latencies[kindRefused].getCount(),
-		PutP99Ms:       puts.getQuantileMs(0.99),
-		GetP99Ms:       gets.getQuantileMs(0.99),
-		MaxMs:          max(puts.getQuantileMs(1), gets.getQuantileMs(1)),
+		FailedCount:    second.Latencies[kindFailed].GetCount(),
+		RefusedCount:   second.Latencies[kindRefused].GetCount(),
+		PutP99Ms:       puts.GetQuantileMs(0.99),
+		GetP99Ms:       gets.GetQuantileMs(0.99),
+		MaxMs:          max(puts.GetQuantileMs(1), gets.GetQuantileMs(1)),
 	}
 }
 
@@ -175,8 +175,8 @@ func summarizeSteps(schedule Schedule, seconds []*interval) []StepResult {
 		steps = append(steps, StepResult{
 			OfferedRate:  step.Rate,
 			Figures:      totals{inWindow: window, withDrain: window, seconds: float64(secondCount)}.computeFigures(),
-			FailedCount:  window.Latencies[kindFailed].getCount(),
-			RefusedCount: window.Latencies[kindRefused].getCount(),
+			FailedCount:  window.Latencies[kindFailed].GetCount(),
+			RefusedCount: window.Latencies[kindRefused].GetCount(),
 		})
 	}
 	return steps

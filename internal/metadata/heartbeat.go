@@ -39,8 +39,8 @@ func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 	s.delays.addSample(s.host.GetSyncDuration() + s.transport.pool.GetMinRoundTripTime())
 	request.ReplicationDelayUs = s.delays.medianMicroseconds.Load()
 	activity := &protocol.Activity{}
-	activity.CommitLatencyCounts, activity.CommitCount = s.metrics.commitLatency.listCounts()
-	activity.LookupLatencyCounts, activity.LookupCount = s.metrics.lookupLatency.listCounts()
+	activity.CommitLatencyCounts, activity.CommitCount = listLatencyCounts(s.metrics.commitLatency)
+	activity.LookupLatencyCounts, activity.LookupCount = listLatencyCounts(s.metrics.lookupLatency)
 	request.Activity = activity
 	for _, status := range s.host.ListGroups() {
 		if otherID := status.Divergence.LeaderReplicaID; otherID != 0 {

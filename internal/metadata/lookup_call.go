@@ -206,7 +206,7 @@ func (l *lookup) buildResult() (*protocol.LookupResponse, *protocol.Error) {
 	}
 	// The server that received a lookup from its client counts it.
 	if l.request.WaitMs == 0 && !l.isForwarded {
-		l.server.metrics.lookupLatency.observe(time.Since(l.startTime))
+		l.server.metrics.lookupLatency.Observe(time.Since(l.startTime).Seconds())
 	}
 	route := l.shard.lookups.route.Load()
 	if err != nil {

@@ -201,7 +201,7 @@ func (f *lookupForwarder) answerCalls(batch *lookupBatch, results []*protocol.Lo
 			forwarded.call.Fail(err)
 			continue
 		}
-		f.server.metrics.lookupLatency.observe(time.Since(forwarded.startTime))
+		f.server.metrics.lookupLatency.Observe(time.Since(forwarded.startTime).Seconds())
 		result := results[forwarded.lookupIndex]
 		if result.Error != nil {
 			forwarded.call.Fail(result.Error)

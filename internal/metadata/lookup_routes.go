@@ -69,7 +69,7 @@ func (r *rateSampler) sampleRates() *requestRates {
 		*previous = current
 		return rate
 	}
-	_, commitCount := s.metrics.commitLatency.listCounts()
+	_, commitCount := listLatencyCounts(s.metrics.commitLatency)
 	rates := &requestRates{
 		commits:             advanceCount(&r.commitCount, commitCount),
 		batches:             float64(s.forwarding.receivedBatchCount.Swap(0)) / seconds,

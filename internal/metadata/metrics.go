@@ -1,67 +1,38 @@
 package metadata
 
 import (
-	"math/bits"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 )
 
-// latencyBucketCount reaches 2^26 microseconds, about a minute.
-const latencyBucketCount = 27
-
-// latencyHistogram has the buckets of protocol.Activity, and serves both heartbeats and Prometheus.
-type latencyHistogram struct {
-	description    *prometheus.Desc
-	counts         [latencyBucketCount]atomic.Uint64
-	sumNanoseconds atomic.Int64
+// newLatencyHistogram returns a histogram with the buckets of protocol.Activity, from 1 µs to 33 s.
+func newLatencyHistogram(factory promauto.Factory, name, help string) prometheus.Histogram {
+	buckets := prometheus.ExponentialBuckets(time.Microsecond.Seconds(), 2, 26)
+	return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
 }
 
-func newLatencyHistogram(registerer prometheus.Registerer, name, help string) *latencyHistogram {
-	histogram := &latencyHistogram{description: prometheus.NewDesc(name, help, nil, nil)}
-	if registerer != nil {
-		registerer.MustRegister(histogram)
+// listLatencyCounts returns the count of each bucket, of which the last is unbounded, and their sum.
+func listLatencyCounts(histogram prometheus.Histogram) (counts []uint64, total uint64) {
+	var metric dto.Metric
+	_ = histogram.Write(&metric) // A histogram returns no error.
+	var cumulativeCount uint64
+	for _, bucket := range metric.GetHistogram().GetBucket() {
+		counts = append(counts, bucket.GetCumulativeCount()-cumulativeCount)
+		cumulativeCount = bucket.GetCumulativeCount()
 	}
-	return histogram
-}
-
-func (h *latencyHistogram) observe(latency time.Duration) {
-	h.counts[min(bits.Len64(uint64(latency.Microseconds())), latencyBucketCount-1)].Add(1)
-	h.sumNanoseconds.Add(int64(latency))
-}
-
-func (h *latencyHistogram) listCounts() (counts []uint64, total uint64) {
-	for index := range h.counts {
-		counts = append(counts, h.counts[index].Load())
-		total += counts[index]
-	}
-	return counts, total
-}
-
-// Describe implements prometheus.Collector.
-func (h *latencyHistogram) Describe(descriptions chan<- *prometheus.Desc) {
-	descriptions <- h.description
-}
-
-// Collect implements prometheus.Collector.
-func (h *latencyHistogram) Collect(metrics chan<- prometheus.Metric) {
-	counts, total := h.listCounts()
-	buckets, cumulativeCount := map[float64]uint64{}, uint64(0)
-	for index, count := range counts[:len(counts)-1] {
-		cumulativeCount += count
-		buckets[(time.Microsecond << index).Seconds()] = cumulativeCount
-	}
-	metrics <- prometheus.MustNewConstHistogram(h.description, total, time.Duration(h.sumNanoseconds.Load()).Seconds(), buckets)
+	total = metric.GetHistogram().GetSampleCount()
+	return append(counts, total-cumulativeCount), total
 }
 
 type metrics struct {
 	watchScannedRows prometheus.Counter
-	commitLatency    *latencyHistogram
-	lookupLatency    *latencyHistogram
+	commitLatency    prometheus.Histogram
+	lookupLatency    prometheus.Histogram
 	deletedFragments prometheus.Counter
 	deleteFailures   prometheus.Counter
 }
@@ -72,8 +43,10 @@ func (s *Server) registerMetrics() {
 	registerer := s.options.Registerer
 	factory := promauto.With(registerer)
 	s.metrics = metrics{
-		commitLatency:    newLatencyHistogram(registerer, prefix+"commit_seconds", "Service time of puts and deletes that reached an outcome."),
-		lookupLatency:    newLatencyHistogram(registerer, prefix+"lookup_seconds", "Service time of lookups, waits excluded."),
+		commitLatency: newLatencyHistogram(factory, prefix+"commit_seconds",
+			"Service time of puts and deletes that reached an outcome."),
+		lookupLatency: newLatencyHistogram(factory, prefix+"lookup_seconds",
+			"Service time of lookups, waits excluded."),
 		deletedFragments: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "deleted_fragments_total", Help: "Fragment deletes that disks acknowledged."}),
 		deleteFailures:   factory.NewCounter(prometheus.CounterOpts{Name: prefix + "delete_failures_total", Help: "Batches of fragment deletes that failed."}),
 	}

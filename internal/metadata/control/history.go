@@ -1,10 +1,10 @@
 package control
 
 import (
-	"math"
 	"slices"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/base/histogram"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -23,11 +23,8 @@ type history struct {
 
 type intervalTotals struct {
 	commitCount, lookupCount, repairedBytes, reclaimedBytes uint64
-	commitLatencies, lookupLatencies                        latencyHistogram
+	commitLatencies, lookupLatencies                        histogram.Histogram
 }
-
-// latencyHistogram has the buckets of Activity.commit_latency_counts.
-type latencyHistogram [40]uint64
 
 // computeIncrease returns how far a counter advanced. A counter that decreased was reset to 0.
 func computeIncrease(previous, current uint64) uint64 {
@@ -37,28 +34,19 @@ func computeIncrease(previous, current uint64) uint64 {
 	return current - previous
 }
 
-func (h *latencyHistogram) addIncrease(previous, current []uint64) {
-	for index, count := range current[:min(len(current), len(h))] {
+// addIncrease returns total, which may be nil, plus the increase of Activity's latency counts.
+func addIncrease(total histogram.Histogram, previous, current []uint64) histogram.Histogram {
+	const maxBucketCount = 40
+	if total == nil {
+		total = histogram.Histogram{}
+	}
+	for index, count := range current[:min(len(current), maxBucketCount)] {
 		if index < len(previous) {
 			count = computeIncrease(previous[index], count)
 		}
-		h[index] += count
+		total[1<<index] += int64(count)
 	}
-}
-
-// computeQuantile returns the upper bound, in microseconds, of the bucket that holds a quantile, or 0 without requests.
-func (h *latencyHistogram) computeQuantile(quantile float64) uint64 {
-	var totalCount, cumulativeCount uint64
-	for _, count := range h {
-		totalCount += count
-	}
-	for index, count := range h {
-		cumulativeCount += count
-		if count > 0 && float64(cumulativeCount) >= math.Ceil(quantile*float64(totalCount)) {
-			return 1 << index
-		}
-	}
-	return 0
+	return total
 }
 
 // addProgress adds the work that a node did between two heartbeats to the present interval.
@@ -66,8 +54,10 @@ func (h *history) addProgress(previous, current *protocol.HeartbeatRequest) {
 	before, after := previous.Activity, current.Activity
 	h.totals.commitCount += computeIncrease(before.GetCommitCount(), after.GetCommitCount())
 	h.totals.lookupCount += computeIncrease(before.GetLookupCount(), after.GetLookupCount())
-	h.totals.commitLatencies.addIncrease(before.GetCommitLatencyCounts(), after.GetCommitLatencyCounts())
-	h.totals.lookupLatencies.addIncrease(before.GetLookupLatencyCounts(), after.GetLookupLatencyCounts())
+	h.totals.commitLatencies = addIncrease(h.totals.commitLatencies,
+		before.GetCommitLatencyCounts(), after.GetCommitLatencyCounts())
+	h.totals.lookupLatencies = addIncrease(h.totals.lookupLatencies,
+		before.GetLookupLatencyCounts(), after.GetLookupLatencyCounts())
 	for _, disk := range current.Disks {
 		if old := findRecord(previous.Disks, func(old *protocol.DiskReport) bool { return old.DiskId == disk.DiskId }); old != nil {
 			h.totals.reclaimedBytes += computeIncrease(old.ReclaimedBytes, disk.ReclaimedBytes)
@@ -96,10 +86,10 @@ func (h *history) sample(observed *observation, wallTime time.Time) {
 		UnixMs:                  wallTime.UnixMilli(),
 		CommitsPerSecond:        float64(totals.commitCount) / seconds,
 		LookupsPerSecond:        float64(totals.lookupCount) / seconds,
-		CommitP50Us:             totals.commitLatencies.computeQuantile(0.5),
-		CommitP99Us:             totals.commitLatencies.computeQuantile(0.99),
-		LookupP50Us:             totals.lookupLatencies.computeQuantile(0.5),
-		LookupP99Us:             totals.lookupLatencies.computeQuantile(0.99),
+		CommitP50Us:             uint64(totals.commitLatencies.GetQuantileUs(0.5)),
+		CommitP99Us:             uint64(totals.commitLatencies.GetQuantileUs(0.99)),
+		LookupP50Us:             uint64(totals.lookupLatencies.GetQuantileUs(0.5)),
+		LookupP99Us:             uint64(totals.lookupLatencies.GetQuantileUs(0.99)),
 		RepairedBytesPerSecond:  float64(totals.repairedBytes) / seconds,
 		ReclaimedBytesPerSecond: float64(totals.reclaimedBytes) / seconds,
 	}
