@@ -82,6 +82,7 @@ linters:
             - github.com/curlew-genomics/cpstore/internal/cluster
             - github.com/curlew-genomics/cpstore/internal/stripe
             - github.com/curlew-genomics/cpstore/internal/config
+            - github.com/curlew-genomics/cpstore/internal/gateway/sigv4
             - github.com/curlew-genomics/cpstore/internal/metadata/readsession
           deny:
             - pkg: github.com/curlew-genomics/cpstore/

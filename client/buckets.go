@@ -21,6 +21,7 @@ type BucketInfo struct {
 	Name                 string
 	IsWriteOnce          bool
 	IsRangeGuardDisabled bool
+	CORSRules            []CORSRule
 	CreatedAt            time.Time
 }
 
@@ -33,9 +34,11 @@ type BucketOptions struct {
 	IsRangeGuardDisabled bool
 }
 
-// BucketUpdate holds the BucketOptions that can change. A nil field keeps its value.
+// BucketUpdate holds the settings that can change. A nil field keeps its value.
 type BucketUpdate struct {
 	IsRangeGuardDisabled *bool
+	// CORSRules replaces all rules.
+	CORSRules *[]CORSRule
 }
 
 // CreateBucket creates a bucket, or fails with ErrBucketExists.
@@ -49,7 +52,7 @@ func (c *Client) CreateBucket(ctx context.Context, name string, options BucketOp
 				IsWriteOnce: options.IsWriteOnce, IsRangeGuardDisabled: options.IsRangeGuardDisabled,
 			}
 			if options.IsRangeGuardDisabled {
-				return request, checkRangeGuardSetting(view)
+				return request, checkBucketSettingSupport(view)
 			}
 			return request, nil
 		})
@@ -64,15 +67,18 @@ func (c *Client) UpdateBucket(ctx context.Context, name string, update BucketUpd
 		request := &protocol.UpdateBucketRequest{
 			BucketId: bucket.GetId(), KnownEpoch: view.Epoch(), IsRangeGuardDisabled: update.IsRangeGuardDisabled,
 		}
-		return request, cmp.Or(err, checkRangeGuardSetting(view))
+		if update.CORSRules != nil {
+			request.Cors = encodeCORSRules(*update.CORSRules)
+		}
+		return request, cmp.Or(err, checkBucketSettingSupport(view))
 	})
 	return wrapError("update bucket", name, "", err)
 }
 
-// checkRangeGuardSetting fails if a server could ignore the setting.
-func checkRangeGuardSetting(view *clustermap.View) error {
+// checkBucketSettingSupport fails if a server could ignore the setting.
+func checkBucketSettingSupport(view *clustermap.View) error {
 	if view.Settings().Revision < protocol.Revision2 {
-		return fmt.Errorf("%w: the range guard can be set once every metadata server runs v0.3.0", ErrUnavailable)
+		return fmt.Errorf("%w: this bucket setting needs v0.3.0 on every metadata server", ErrUnavailable)
 	}
 	return nil
 }
@@ -150,6 +156,7 @@ func (c *Client) ListBuckets(ctx context.Context) ([]BucketInfo, error) {
 
 func newBucketInfo(bucket *protocol.Bucket) BucketInfo {
 	return BucketInfo{
+		CORSRules:            decodeCORSRules(bucket.Cors),
 		Name:                 bucket.Name,
 		IsWriteOnce:          bucket.IsWriteOnce,
 		IsRangeGuardDisabled: bucket.IsRangeGuardDisabled,

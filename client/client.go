@@ -19,6 +19,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
 )
@@ -51,6 +52,7 @@ type Client struct {
 	isClosed  atomic.Bool
 
 	fullShards fullShards
+	signer     *sigv4.Signer
 }
 
 // Option adjusts a Client.
@@ -82,6 +84,7 @@ func New(config Config, options ...Option) (*Client, error) {
 		return nil, &Error{Operation: "create client", Err: fmt.Errorf("%w: %w", ErrInvalidArgument, err)}
 	}
 	c.wallClock = c.router.ReadTime
+	c.signer = sigv4.NewSigner(config.AccessKey, config.SecretKey, sigv4.DefaultRegion)
 	c.transfer = stripeio.New(c.router)
 	c.transfer.Timeout = c.timeout
 	c.limiter = admission.NewLimiter(c.router.Pool(), c.timeout)

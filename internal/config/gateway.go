@@ -1,16 +1,58 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
+	"net/url"
+	"path/filepath"
+	"strings"
 )
 
+var defaultPortsByScheme = map[string]string{"http": ":80", "https": ":443"}
+
 func (s Server) validateGateway() error {
-	if (s.Role != RoleGateway) && (len(s.TrustedProxies) > 0) {
-		return fmt.Errorf("trusted_proxies is set on a node with role %s", s.Role)
+	hasCertificate := (s.S3CertificateFile != "") || (s.S3PrivateKeyFile != "")
+	if (s.Role != RoleGateway) && (hasCertificate || (s.PublicURL != "") || (len(s.TrustedProxies) > 0)) {
+		return fmt.Errorf("public_url, trusted_proxies or an S3 certificate is set on a node with role %s", s.Role)
+	}
+	if hasCertificate && (!filepath.IsAbs(s.S3CertificateFile) || !filepath.IsAbs(s.S3PrivateKeyFile)) {
+		return fmt.Errorf("s3_certificate_file is %q and s3_private_key_file is %q, expected two absolute paths",
+			s.S3CertificateFile, s.S3PrivateKeyFile)
+	}
+	if s.PublicURL != "" {
+		if _, err := ParseEndpoint(s.PublicURL); err != nil {
+			return fmt.Errorf("public_url: %w", err)
+		}
 	}
 	_, err := s.ParseTrustedProxies()
 	return err
+}
+
+// ParseEndpoint parses the URL of an S3 endpoint. The result's Host is the Host header that a browser sends,
+// which signatures cover: it is in lowercase, and has no default port.
+func ParseEndpoint(text string) (url.URL, error) {
+	invalidErr := fmt.Errorf("invalid endpoint %q, expected http://HOST[:PORT] or https://HOST[:PORT]", text)
+	parsed, err := url.Parse(strings.ToLower(strings.TrimSuffix(text, "/")))
+	if err != nil {
+		return url.URL{}, invalidErr
+	}
+	endpoint := url.URL{Scheme: parsed.Scheme, Host: parsed.Host}
+	defaultPort, isHTTP := defaultPortsByScheme[parsed.Scheme]
+	if !isHTTP || (parsed.Hostname() == "") || (*parsed != endpoint) {
+		return url.URL{}, invalidErr
+	}
+	endpoint.Host = strings.TrimSuffix(endpoint.Host, defaultPort)
+	return endpoint, nil
+}
+
+// GetPublicURL returns a gateway's PublicURL or its default.
+func (n Node) GetPublicURL() string {
+	scheme := "https://"
+	if (n.CACertificate == "") && (n.S3CertificateFile == "") {
+		scheme = "http://"
+	}
+	return cmp.Or(n.PublicURL, scheme+n.Address)
 }
 
 // ParseTrustedProxies returns TrustedProxies as prefixes.

@@ -54,6 +54,11 @@ type Server struct {
 	DiskClasses map[string]string `toml:"disk_classes,inline,omitempty"`
 	// Domain makes a gateway also accept virtual-host requests for BUCKET.Domain.
 	Domain string `toml:"domain,omitempty"`
+	// PublicURL is where S3 clients reach a gateway, such as a load balancer. It defaults to Address.
+	PublicURL string `toml:"public_url,omitempty"`
+	// These PEM files replace the node's certificate on a gateway's S3 listener.
+	S3CertificateFile string `toml:"s3_certificate_file,omitempty"`
+	S3PrivateKeyFile  string `toml:"s3_private_key_file,omitempty"`
 	// TrustedProxies holds the IP addresses and CIDR prefixes of the load balancers in front of a gateway.
 	TrustedProxies []string `toml:"trusted_proxies,omitempty"`
 	// CacheSize is the block cache of a metadata server. Zero selects the default.

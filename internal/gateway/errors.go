@@ -74,7 +74,8 @@ func (c *call) reportError(err error) {
 	header := c.response.Header()
 	for name := range header {
 		isRangeOfError := name == "Content-Range" && apiError.Code == apierror.InvalidRange
-		if name != requestIDHeader && name != "Connection" && !isRangeOfError {
+		isCORS := (name == "Vary") || strings.HasPrefix(name, "Access-Control-")
+		if (name != requestIDHeader) && (name != "Connection") && !isRangeOfError && !isCORS {
 			delete(header, name)
 		}
 	}

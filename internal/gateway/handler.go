@@ -27,7 +27,7 @@ import (
 )
 
 // DefaultRegion is the region that the gateway reports. Requests may be signed for any region.
-const DefaultRegion = "us-east-1"
+const DefaultRegion = sigv4.DefaultRegion
 
 // statusClientClosed keeps the requests that their clients gave up out of the count of server errors.
 const statusClientClosed = 499
@@ -145,8 +145,7 @@ func (c *call) logPanic() {
 	}
 }
 
-// admitRequest authenticates the request. Until it succeeds, the request holds none of the gateway's shared limits.
-func (c *call) admitRequest() error {
+func (c *call) parseRequest() error {
 	rawQuery := c.request.URL.RawQuery
 	if strings.Count(rawQuery, "&") >= maxQueryParameters {
 		return apierror.InvalidURI.Errorf("the query string has more than %d parameters", maxQueryParameters)
@@ -160,6 +159,15 @@ func (c *call) admitRequest() error {
 		return apierror.InvalidURI.Errorf("the query string is malformed")
 	}
 	c.parseResource()
+	c.setCORSHeaders()
+	return nil
+}
+
+// admitRequest authenticates the request. Until it succeeds, the request holds none of the gateway's shared limits.
+func (c *call) admitRequest() error {
+	if err := c.parseRequest(); err != nil {
+		return err
+	}
 	if err := c.authenticate(); err != nil {
 		return err
 	}
@@ -177,6 +185,9 @@ func countHeaderLines(header http.Header) (lineCount int) {
 }
 
 func (c *call) serve() error {
+	if c.request.Method == http.MethodOptions {
+		return c.answerPreflight()
+	}
 	if err := c.admitRequest(); err != nil {
 		c.prepareClose()
 		return err

@@ -18,6 +18,10 @@ func (n *Node) startGateway() error {
 	if err != nil {
 		return err
 	}
+	tlsConfig, err := n.newS3TLSConfig()
+	if err != nil {
+		return err
+	}
 	clientConfig := client.Config(n.getClientConfig())
 	store, err := client.New(clientConfig, client.WithMemoryLimit(gatewayMemoryLimit), client.WithLogger(logger))
 	if err != nil {
@@ -32,7 +36,7 @@ func (n *Node) startGateway() error {
 	server := gateway.NewServer(gateway.NewHandler(gateway.Options{
 		Client: store, Router: n.router, Domain: n.config.Domain,
 		WallClock: n.clock.ReadTime, HasClusterTime: n.clock.HasClusterTime, Logger: logger, Registerer: n.registry,
-	}), n.tlsConfig, proxies, logger)
+	}), tlsConfig, proxies, logger)
 	n.closers = append(n.closers, server.Close)
 	n.agent.StartPeerClockPolling()
 	n.runInBackground(func() error {
@@ -49,7 +53,9 @@ func (n *Node) startGateway() error {
 	// A gateway with a cached map serves while the control group is down; registration only lists it in the status.
 	n.isRoleReady = func() bool { return n.router.View() != nil }
 	n.runInBackground(func() error {
-		registration, err := n.agent.Register(n.ctx, n.config.ToProto(), nil)
+		record := n.config.ToProto()
+		record.PublicUrl = n.config.GetPublicURL()
+		registration, err := n.agent.Register(n.ctx, record, nil)
 		if err == nil {
 			n.agent.StartHeartbeats(registration.NodeId, func(*protocol.HeartbeatRequest) {})
 		}

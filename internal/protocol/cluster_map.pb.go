@@ -539,7 +539,9 @@ type Node struct {
 	// The epoch of the latest SET_MAINTENANCE.
 	MaintenanceEpoch uint64 `protobuf:"varint,71,opt,name=maintenance_epoch,json=maintenanceEpoch,proto3" json:"maintenance_epoch,omitempty"`
 	// As Disk.drain_epoch.
-	DrainEpoch    uint64 `protobuf:"varint,72,opt,name=drain_epoch,json=drainEpoch,proto3" json:"drain_epoch,omitempty"`
+	DrainEpoch uint64 `protobuf:"varint,72,opt,name=drain_epoch,json=drainEpoch,proto3" json:"drain_epoch,omitempty"`
+	// Gateways: the endpoint for presigned URLs. A control leader of v0.2.0 drops it from a registration.
+	PublicUrl     string `protobuf:"bytes,85,opt,name=public_url,json=publicUrl,proto3" json:"public_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -719,6 +721,13 @@ func (x *Node) GetDrainEpoch() uint64 {
 		return x.DrainEpoch
 	}
 	return 0
+}
+
+func (x *Node) GetPublicUrl() string {
+	if x != nil {
+		return x.PublicUrl
+	}
+	return ""
 }
 
 type Disk struct {
@@ -1146,8 +1155,10 @@ type Bucket struct {
 	IsIdRetired bool `protobuf:"varint,13,opt,name=is_id_retired,json=isIdRetired,proto3" json:"is_id_retired,omitempty"`
 	// Shards keep no read sessions of the bucket. Needs Revision2.
 	IsRangeGuardDisabled bool `protobuf:"varint,14,opt,name=is_range_guard_disabled,json=isRangeGuardDisabled,proto3" json:"is_range_guard_disabled,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Unset if there are no rules. Needs Revision2.
+	Cors          *CorsConfiguration `protobuf:"bytes,20,opt,name=cors,proto3" json:"cors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -1278,6 +1289,142 @@ func (x *Bucket) GetIsRangeGuardDisabled() bool {
 	return false
 }
 
+func (x *Bucket) GetCors() *CorsConfiguration {
+	if x != nil {
+		return x.Cors
+	}
+	return nil
+}
+
+type CorsConfiguration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rules         []*CorsRule            `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CorsConfiguration) Reset() {
+	*x = CorsConfiguration{}
+	mi := &file_cluster_map_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CorsConfiguration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CorsConfiguration) ProtoMessage() {}
+
+func (x *CorsConfiguration) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_map_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CorsConfiguration.ProtoReflect.Descriptor instead.
+func (*CorsConfiguration) Descriptor() ([]byte, []int) {
+	return file_cluster_map_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CorsConfiguration) GetRules() []*CorsRule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+// CorsRule is described at client.CORSRule.
+type CorsRule struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	AllowedOrigins []string               `protobuf:"bytes,2,rep,name=allowed_origins,json=allowedOrigins,proto3" json:"allowed_origins,omitempty"`
+	AllowedMethods []string               `protobuf:"bytes,3,rep,name=allowed_methods,json=allowedMethods,proto3" json:"allowed_methods,omitempty"`
+	AllowedHeaders []string               `protobuf:"bytes,4,rep,name=allowed_headers,json=allowedHeaders,proto3" json:"allowed_headers,omitempty"`
+	ExposedHeaders []string               `protobuf:"bytes,5,rep,name=exposed_headers,json=exposedHeaders,proto3" json:"exposed_headers,omitempty"`
+	MaxAgeSeconds  uint32                 `protobuf:"varint,6,opt,name=max_age_seconds,json=maxAgeSeconds,proto3" json:"max_age_seconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CorsRule) Reset() {
+	*x = CorsRule{}
+	mi := &file_cluster_map_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CorsRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CorsRule) ProtoMessage() {}
+
+func (x *CorsRule) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_map_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CorsRule.ProtoReflect.Descriptor instead.
+func (*CorsRule) Descriptor() ([]byte, []int) {
+	return file_cluster_map_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CorsRule) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CorsRule) GetAllowedOrigins() []string {
+	if x != nil {
+		return x.AllowedOrigins
+	}
+	return nil
+}
+
+func (x *CorsRule) GetAllowedMethods() []string {
+	if x != nil {
+		return x.AllowedMethods
+	}
+	return nil
+}
+
+func (x *CorsRule) GetAllowedHeaders() []string {
+	if x != nil {
+		return x.AllowedHeaders
+	}
+	return nil
+}
+
+func (x *CorsRule) GetExposedHeaders() []string {
+	if x != nil {
+		return x.ExposedHeaders
+	}
+	return nil
+}
+
+func (x *CorsRule) GetMaxAgeSeconds() uint32 {
+	if x != nil {
+		return x.MaxAgeSeconds
+	}
+	return 0
+}
+
 type AccessKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1294,7 +1441,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_cluster_map_proto_msgTypes[8]
+	mi := &file_cluster_map_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1453,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[8]
+	mi := &file_cluster_map_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1466,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{8}
+	return file_cluster_map_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AccessKey) GetEpoch() uint64 {
@@ -1390,7 +1537,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_cluster_map_proto_msgTypes[9]
+	mi := &file_cluster_map_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1549,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[9]
+	mi := &file_cluster_map_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1562,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{9}
+	return file_cluster_map_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Grant) GetBucket() string {
@@ -1451,7 +1598,7 @@ type WatchMapRequest struct {
 
 func (x *WatchMapRequest) Reset() {
 	*x = WatchMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[10]
+	mi := &file_cluster_map_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1610,7 @@ func (x *WatchMapRequest) String() string {
 func (*WatchMapRequest) ProtoMessage() {}
 
 func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[10]
+	mi := &file_cluster_map_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1623,7 @@ func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMapRequest.ProtoReflect.Descriptor instead.
 func (*WatchMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{10}
+	return file_cluster_map_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchMapRequest) GetKnownEpoch() uint64 {
@@ -1502,7 +1649,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[11]
+	mi := &file_cluster_map_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1661,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[11]
+	mi := &file_cluster_map_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1674,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{11}
+	return file_cluster_map_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetMapRequest) GetKnownEpoch() uint64 {
@@ -1578,7 +1725,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x17repair_bytes_per_second\x18\x0e \x01(\x04R\x14repairBytesPerSecond\x123\n" +
 	"\x16scrub_bytes_per_second\x18\x0f \x01(\x04R\x13scrubBytesPerSecond\x12\x1a\n" +
 	"\brevision\x18\x10 \x01(\rR\brevision\x122\n" +
-	"\x15is_rebalancing_paused\x18F \x01(\bR\x13isRebalancingPaused\"\x87\x05\n" +
+	"\x15is_rebalancing_paused\x18F \x01(\bR\x13isRebalancingPaused\"\xa6\x05\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -1604,7 +1751,9 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x17maintenance_end_unix_ms\x18F \x01(\x03R\x14maintenanceEndUnixMs\x12+\n" +
 	"\x11maintenance_epoch\x18G \x01(\x04R\x10maintenanceEpoch\x12\x1f\n" +
 	"\vdrain_epoch\x18H \x01(\x04R\n" +
-	"drainEpoch\"\x92\x04\n" +
+	"drainEpoch\x12\x1d\n" +
+	"\n" +
+	"public_url\x18U \x01(\tR\tpublicUrl\"\x92\x04\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x17\n" +
@@ -1647,7 +1796,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x03 \x01(\bR\tisLeaving\"\xde\x03\n" +
+	"is_leaving\x18\x03 \x01(\bR\tisLeaving\"\x8e\x04\n" +
 	"\x06Bucket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -1666,7 +1815,17 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x0edeletion_epoch\x18\v \x01(\x04R\rdeletionEpoch\x12#\n" +
 	"\rrefusal_epoch\x18\f \x01(\x04R\frefusalEpoch\x12\"\n" +
 	"\ris_id_retired\x18\r \x01(\bR\visIdRetired\x125\n" +
-	"\x17is_range_guard_disabled\x18\x0e \x01(\bR\x14isRangeGuardDisabled\"\xe7\x01\n" +
+	"\x17is_range_guard_disabled\x18\x0e \x01(\bR\x14isRangeGuardDisabled\x12.\n" +
+	"\x04cors\x18\x14 \x01(\v2\x1a.cpstore.CorsConfigurationR\x04cors\"<\n" +
+	"\x11CorsConfiguration\x12'\n" +
+	"\x05rules\x18\x01 \x03(\v2\x11.cpstore.CorsRuleR\x05rules\"\xe6\x01\n" +
+	"\bCorsRule\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
+	"\x0fallowed_origins\x18\x02 \x03(\tR\x0eallowedOrigins\x12'\n" +
+	"\x0fallowed_methods\x18\x03 \x03(\tR\x0eallowedMethods\x12'\n" +
+	"\x0fallowed_headers\x18\x04 \x03(\tR\x0eallowedHeaders\x12'\n" +
+	"\x0fexposed_headers\x18\x05 \x03(\tR\x0eexposedHeaders\x12&\n" +
+	"\x0fmax_age_seconds\x18\x06 \x01(\rR\rmaxAgeSeconds\"\xe7\x01\n" +
 	"\tAccessKey\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1717,23 +1876,25 @@ func file_cluster_map_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_map_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_cluster_map_proto_goTypes = []any{
-	(Role)(0),               // 0: cpstore.Role
-	(State)(0),              // 1: cpstore.State
-	(DiskClass)(0),          // 2: cpstore.DiskClass
-	(*ClusterMap)(nil),      // 3: cpstore.ClusterMap
-	(*Settings)(nil),        // 4: cpstore.Settings
-	(*Node)(nil),            // 5: cpstore.Node
-	(*Disk)(nil),            // 6: cpstore.Disk
-	(*Group)(nil),           // 7: cpstore.Group
-	(*Recovery)(nil),        // 8: cpstore.Recovery
-	(*Replica)(nil),         // 9: cpstore.Replica
-	(*Bucket)(nil),          // 10: cpstore.Bucket
-	(*AccessKey)(nil),       // 11: cpstore.AccessKey
-	(*Grant)(nil),           // 12: cpstore.Grant
-	(*WatchMapRequest)(nil), // 13: cpstore.WatchMapRequest
-	(*GetMapRequest)(nil),   // 14: cpstore.GetMapRequest
+	(Role)(0),                 // 0: cpstore.Role
+	(State)(0),                // 1: cpstore.State
+	(DiskClass)(0),            // 2: cpstore.DiskClass
+	(*ClusterMap)(nil),        // 3: cpstore.ClusterMap
+	(*Settings)(nil),          // 4: cpstore.Settings
+	(*Node)(nil),              // 5: cpstore.Node
+	(*Disk)(nil),              // 6: cpstore.Disk
+	(*Group)(nil),             // 7: cpstore.Group
+	(*Recovery)(nil),          // 8: cpstore.Recovery
+	(*Replica)(nil),           // 9: cpstore.Replica
+	(*Bucket)(nil),            // 10: cpstore.Bucket
+	(*CorsConfiguration)(nil), // 11: cpstore.CorsConfiguration
+	(*CorsRule)(nil),          // 12: cpstore.CorsRule
+	(*AccessKey)(nil),         // 13: cpstore.AccessKey
+	(*Grant)(nil),             // 14: cpstore.Grant
+	(*WatchMapRequest)(nil),   // 15: cpstore.WatchMapRequest
+	(*GetMapRequest)(nil),     // 16: cpstore.GetMapRequest
 }
 var file_cluster_map_proto_depIdxs = []int32{
 	4,  // 0: cpstore.ClusterMap.settings:type_name -> cpstore.Settings
@@ -1741,19 +1902,21 @@ var file_cluster_map_proto_depIdxs = []int32{
 	6,  // 2: cpstore.ClusterMap.disks:type_name -> cpstore.Disk
 	7,  // 3: cpstore.ClusterMap.groups:type_name -> cpstore.Group
 	10, // 4: cpstore.ClusterMap.buckets:type_name -> cpstore.Bucket
-	11, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
+	13, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
 	0,  // 6: cpstore.Node.role:type_name -> cpstore.Role
 	1,  // 7: cpstore.Node.state:type_name -> cpstore.State
 	1,  // 8: cpstore.Disk.state:type_name -> cpstore.State
 	2,  // 9: cpstore.Disk.class:type_name -> cpstore.DiskClass
 	9,  // 10: cpstore.Group.replicas:type_name -> cpstore.Replica
 	8,  // 11: cpstore.Group.recovery:type_name -> cpstore.Recovery
-	12, // 12: cpstore.AccessKey.grants:type_name -> cpstore.Grant
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 12: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
+	12, // 13: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
+	14, // 14: cpstore.AccessKey.grants:type_name -> cpstore.Grant
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_cluster_map_proto_init() }
@@ -1767,7 +1930,7 @@ func file_cluster_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_map_proto_rawDesc), len(file_cluster_map_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1010,8 +1010,10 @@ type UpdateBucketRequest struct {
 	// A bucket that has changed after this epoch is not changed again, which stops a delayed duplicate.
 	KnownEpoch           uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	IsRangeGuardDisabled *bool  `protobuf:"varint,3,opt,name=is_range_guard_disabled,json=isRangeGuardDisabled,proto3,oneof" json:"is_range_guard_disabled,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// One without rules removes them.
+	Cors          *CorsConfiguration `protobuf:"bytes,20,opt,name=cors,proto3" json:"cors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateBucketRequest) Reset() {
@@ -1063,6 +1065,13 @@ func (x *UpdateBucketRequest) GetIsRangeGuardDisabled() bool {
 		return *x.IsRangeGuardDisabled
 	}
 	return false
+}
+
+func (x *UpdateBucketRequest) GetCors() *CorsConfiguration {
+	if x != nil {
+		return x.Cors
+	}
+	return nil
 }
 
 type DeleteBucketRequest struct {
@@ -2219,12 +2228,13 @@ const file_control_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12\x1f\n" +
 	"\vknown_epoch\x18\x04 \x01(\x04R\n" +
 	"knownEpoch\x125\n" +
-	"\x17is_range_guard_disabled\x18\x05 \x01(\bR\x14isRangeGuardDisabled\"\xab\x01\n" +
+	"\x17is_range_guard_disabled\x18\x05 \x01(\bR\x14isRangeGuardDisabled\"\xdb\x01\n" +
 	"\x13UpdateBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
 	"knownEpoch\x12:\n" +
-	"\x17is_range_guard_disabled\x18\x03 \x01(\bH\x00R\x14isRangeGuardDisabled\x88\x01\x01B\x1a\n" +
+	"\x17is_range_guard_disabled\x18\x03 \x01(\bH\x00R\x14isRangeGuardDisabled\x88\x01\x01\x12.\n" +
+	"\x04cors\x18\x14 \x01(\v2\x1a.cpstore.CorsConfigurationR\x04corsB\x1a\n" +
 	"\x18_is_range_guard_disabled\"S\n" +
 	"\x13DeleteBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
@@ -2360,9 +2370,10 @@ var file_control_proto_goTypes = []any{
 	(*Disk)(nil),                   // 30: cpstore.Disk
 	(DiskClass)(0),                 // 31: cpstore.DiskClass
 	(*RepairReport)(nil),           // 32: cpstore.RepairReport
-	(*AccessKey)(nil),              // 33: cpstore.AccessKey
-	(*Settings)(nil),               // 34: cpstore.Settings
-	(*ClusterMap)(nil),             // 35: cpstore.ClusterMap
+	(*CorsConfiguration)(nil),      // 33: cpstore.CorsConfiguration
+	(*AccessKey)(nil),              // 34: cpstore.AccessKey
+	(*Settings)(nil),               // 35: cpstore.Settings
+	(*ClusterMap)(nil),             // 36: cpstore.ClusterMap
 }
 var file_control_proto_depIdxs = []int32{
 	29, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
@@ -2376,23 +2387,24 @@ var file_control_proto_depIdxs = []int32{
 	3,  // 8: cpstore.HeartbeatResponse.sync_counts:type_name -> cpstore.SyncCount
 	31, // 9: cpstore.DiskReport.class:type_name -> cpstore.DiskClass
 	32, // 10: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
-	33, // 11: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
-	34, // 12: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
-	35, // 13: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
-	25, // 14: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
-	26, // 15: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
-	24, // 16: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
-	8,  // 17: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
-	10, // 18: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
-	6,  // 19: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
-	5,  // 20: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
-	9,  // 21: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
-	35, // 22: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	33, // 11: cpstore.UpdateBucketRequest.cors:type_name -> cpstore.CorsConfiguration
+	34, // 12: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
+	35, // 13: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
+	36, // 14: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
+	25, // 15: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
+	26, // 16: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
+	24, // 17: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
+	8,  // 18: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
+	10, // 19: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
+	6,  // 20: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
+	5,  // 21: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
+	9,  // 22: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
+	36, // 23: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -342,6 +342,7 @@ func (m *UpdateBucketRequest) CloneVT() *UpdateBucketRequest {
 	r := new(UpdateBucketRequest)
 	r.BucketId = m.BucketId
 	r.KnownEpoch = m.KnownEpoch
+	r.Cors = m.Cors.CloneVT()
 	if rhs := m.IsRangeGuardDisabled; rhs != nil {
 		tmpVal := *rhs
 		r.IsRangeGuardDisabled = &tmpVal
@@ -1211,6 +1212,9 @@ func (this *UpdateBucketRequest) EqualVT(that *UpdateBucketRequest) bool {
 		return false
 	}
 	if p, q := this.IsRangeGuardDisabled, that.IsRangeGuardDisabled; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if !this.Cors.EqualVT(that.Cors) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2673,6 +2677,18 @@ func (m *UpdateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Cors != nil {
+		size, err := m.Cors.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.IsRangeGuardDisabled != nil {
 		i--
 		if *m.IsRangeGuardDisabled {
@@ -4026,6 +4042,10 @@ func (m *UpdateBucketRequest) SizeVT() (n int) {
 	}
 	if m.IsRangeGuardDisabled != nil {
 		n += 2
+	}
+	if m.Cors != nil {
+		l = m.Cors.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6833,6 +6853,42 @@ func (m *UpdateBucketRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.IsRangeGuardDisabled = &b
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Cors == nil {
+				m.Cors = &CorsConfiguration{}
+			}
+			if err := m.Cors.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

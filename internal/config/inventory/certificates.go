@@ -33,7 +33,7 @@ func createAuthority(clusterID string) (keyPair, error) {
 	}, nil)
 }
 
-// createNodeCertificate covers the native server name, and the node's own host for HTTP clients.
+// createNodeCertificate covers the native server name, and the hosts under which HTTP clients reach the node.
 func createNodeCertificate(authority keyPair, server config.Server) (keyPair, error) {
 	issuer, err := tls.X509KeyPair([]byte(authority.Certificate), []byte(authority.PrivateKey))
 	if err != nil {
@@ -45,16 +45,26 @@ func createNodeCertificate(authority keyPair, server config.Server) (keyPair, er
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 		DNSNames:    []string{config.TLSServerName},
 	}
-	host := getHost(server.Address)
-	if ip := net.ParseIP(host); ip != nil {
-		template.IPAddresses = []net.IP{ip}
-	} else {
-		template.DNSNames = append(template.DNSNames, host)
+	addHost(template, getHost(server.Address))
+	if server.PublicURL != "" {
+		endpoint, err := config.ParseEndpoint(server.PublicURL)
+		if err != nil {
+			return keyPair{}, err
+		}
+		addHost(template, endpoint.Hostname())
 	}
 	if server.Domain != "" {
 		template.DNSNames = append(template.DNSNames, server.Domain, "*."+server.Domain)
 	}
 	return createKeyPair(template, &issuer)
+}
+
+func addHost(template *x509.Certificate, host string) {
+	if ip := net.ParseIP(host); ip != nil {
+		template.IPAddresses = append(template.IPAddresses, ip)
+	} else {
+		template.DNSNames = append(template.DNSNames, host)
+	}
 }
 
 // createKeyPair signs template with issuer, or with its own key if issuer is nil.

@@ -15,6 +15,7 @@ type Code struct {
 // The codes that the gateway returns.
 var (
 	AccessDenied                      = Code{"AccessDenied", http.StatusForbidden}
+	AccessForbidden                   = Code{"AccessForbidden", http.StatusForbidden}
 	AuthorizationHeaderMalformed      = Code{"AuthorizationHeaderMalformed", http.StatusBadRequest}
 	AuthorizationQueryParametersError = Code{"AuthorizationQueryParametersError", http.StatusBadRequest}
 	BadDigest                         = Code{"BadDigest", http.StatusBadRequest}
@@ -43,6 +44,7 @@ var (
 	MetadataTooLarge                  = Code{"MetadataTooLarge", http.StatusBadRequest}
 	MissingContentLength              = Code{"MissingContentLength", http.StatusLengthRequired}
 	NoSuchBucket                      = Code{"NoSuchBucket", http.StatusNotFound}
+	NoSuchCORSConfiguration           = Code{"NoSuchCORSConfiguration", http.StatusNotFound}
 	NoSuchKey                         = Code{"NoSuchKey", http.StatusNotFound}
 	NoSuchUpload                      = Code{"NoSuchUpload", http.StatusNotFound}
 	NotImplemented                    = Code{"NotImplemented", http.StatusNotImplemented}

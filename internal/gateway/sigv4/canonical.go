@@ -14,6 +14,9 @@ import (
 	"sync"
 )
 
+// DefaultRegion is the region that clients assume without any configuration.
+const DefaultRegion = "us-east-1"
+
 // Values of X-Amz-Content-Sha256.
 const (
 	EmptyPayloadHash         = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"

@@ -167,19 +167,47 @@ func (d *draft) canReuseID(tombstone *protocol.Bucket) bool {
 }
 
 func (d *draft) updateBucket(request *protocol.UpdateBucketRequest) error {
-	bucket := findBucket(d.Buckets, request.BucketId)
-	switch {
-	case (bucket == nil) || bucket.IsDeleted:
+	if err := request.Cors.Validate(); err != nil {
+		return err
+	}
+	index, isFound := searchBuckets(d.Buckets, request.BucketId)
+	if !isFound || d.Buckets[index].IsDeleted {
 		return protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "bucket ID %d does not exist", request.BucketId)
-	case (request.IsRangeGuardDisabled == nil) || (*request.IsRangeGuardDisabled == bucket.IsRangeGuardDisabled):
+	}
+	bucket := d.Buckets[index]
+	updated := applyBucketUpdate(bucket, request)
+	switch {
+	case updated.EqualVT(bucket):
 		return nil
 	case bucket.Epoch > request.KnownEpoch:
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"bucket %q changed at epoch %d, after known_epoch %d; repeat the update",
 			bucket.Name, bucket.Epoch, request.KnownEpoch)
 	}
-	bucket.IsRangeGuardDisabled = *request.IsRangeGuardDisabled
-	return nil
+	d.Buckets[index] = updated
+	if updated.SizeVT() <= bucket.SizeVT() {
+		return nil
+	}
+	err := d.checkAccessCapacity(nil)
+	if err != nil {
+		d.Buckets[index] = bucket
+	}
+	return err
+}
+
+// applyBucketUpdate returns a changed copy of bucket.
+func applyBucketUpdate(bucket *protocol.Bucket, request *protocol.UpdateBucketRequest) *protocol.Bucket {
+	updated := bucket.CloneVT()
+	if request.IsRangeGuardDisabled != nil {
+		updated.IsRangeGuardDisabled = *request.IsRangeGuardDisabled
+	}
+	if request.Cors != nil {
+		updated.Cors = request.Cors
+	}
+	if len(updated.Cors.GetRules()) == 0 {
+		updated.Cors = nil
+	}
+	return updated
 }
 
 // reconcileRecoveredBuckets allows for recovered shards that are older or newer than the draft.

@@ -60,6 +60,7 @@ func (d *draft) advanceDeletion(bucketID uint32, generation uint64, result round
 	case bucket.IsSealing && (result == roundSucceeded):
 		bucket.IsSealing = false
 		bucket.IsDeleted = true
+		bucket.Cors = nil
 		bucket.DeletionEpoch = d.Epoch
 		// The epoch is set at once, so that addBucket does not drop a tombstone of the same draft.
 		bucket.Epoch = d.Epoch

@@ -17,6 +17,9 @@ func validateRegistration(request *protocol.RegisterNodeRequest) error {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "a registration requires name, address and start_id")
 	case max(len(node.Name), len(node.Address), len(node.Machine), len(node.Rack)) > maxLabelBytes:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "name, address, machine and rack of node %.80q are limited to %d bytes each", node.Name, maxLabelBytes)
+	case len(node.PublicUrl) > maxPathBytes:
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"public_url of node %q exceeds %d bytes", node.Name, maxPathBytes)
 	case node.Role < protocol.Role_ROLE_STORAGE || node.Role > protocol.Role_ROLE_GATEWAY:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "node %q has the invalid role %d", node.Name, node.Role)
 	case node.Role == protocol.Role_ROLE_METADATA && node.StoreId == 0:
@@ -131,6 +134,7 @@ func (d *draft) updateNode(node *protocol.Node, request *protocol.RegisterNodeRe
 		d.Nodes = append(d.Nodes, node)
 	}
 	node.Address = listed.Address
+	node.PublicUrl = listed.PublicUrl
 	d.setLabels(node, listed)
 	node.StoreId, node.StartId, node.IsDown = listed.StoreId, request.StartId, false
 	node.Revision = listed.Revision

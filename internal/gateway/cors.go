@@ -1,0 +1,168 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/xml"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	requestMethodHeader  = "Access-Control-Request-Method"
+	requestHeadersHeader = "Access-Control-Request-Headers"
+)
+
+var preflightOperation = operation{name: "Preflight"}
+
+type corsDocument struct {
+	XMLName xml.Name   `xml:"CORSConfiguration"`
+	Rules   []corsRule `xml:"CORSRule"`
+}
+
+// corsRule is client.CORSRule with the element names of S3.
+type corsRule struct {
+	ID             string   `xml:",omitempty"`
+	AllowedOrigins []string `xml:"AllowedOrigin"`
+	AllowedMethods []string `xml:"AllowedMethod"`
+	AllowedHeaders []string `xml:"AllowedHeader"`
+	ExposedHeaders []string `xml:"ExposeHeader"`
+	MaxAgeSeconds  uint32   `xml:",omitempty"`
+}
+
+func (c *call) getCORS() error {
+	info, err := c.Client.GetBucket(c.ctx, c.bucket)
+	if err != nil {
+		return err
+	}
+	if len(info.CORSRules) == 0 {
+		return apierror.NoSuchCORSConfiguration.Errorf("the bucket has no CORS rules")
+	}
+	var response struct {
+		corsDocument
+		namespace
+	}
+	for _, rule := range info.CORSRules {
+		response.Rules = append(response.Rules, corsRule(rule))
+	}
+	return c.writeXML(response)
+}
+
+func (c *call) putCORS() error {
+	var request corsDocument
+	if err := c.readXML(&request, maxSmallXMLBytes); err != nil {
+		return err
+	}
+	if len(request.Rules) == 0 {
+		return apierror.MalformedXML.Errorf("the request has no CORSRule")
+	}
+	var rules []client.CORSRule
+	for _, rule := range request.Rules {
+		rules = append(rules, client.CORSRule(rule))
+	}
+	return c.setCORSRules(rules, http.StatusOK)
+}
+
+func (c *call) deleteCORS() error { return c.setCORSRules(nil, http.StatusNoContent) }
+
+func (c *call) setCORSRules(rules []client.CORSRule, status int) error {
+	if err := c.authorize(clustermap.AllBuckets, clustermap.Write); err != nil {
+		return err
+	}
+	if err := c.Client.UpdateBucket(c.ctx, c.bucket, client.BucketUpdate{CORSRules: &rules}); err != nil {
+		return err
+	}
+	// The change has succeeded. The refresh only applies it to this gateway's next request.
+	_, _ = c.Router.Refresh(c.ctx)
+	c.writeHeader(status)
+	return nil
+}
+
+// answerPreflight serves the only request without a signature, from the cached cluster map.
+func (c *call) answerPreflight() error {
+	c.operation = &preflightOperation
+	if err := c.checkPreflight(); err != nil {
+		c.prepareClose()
+		return err
+	}
+	c.writeHeader(http.StatusOK)
+	return nil
+}
+
+// checkPreflight does not distinguish an absent bucket from one without a matching rule.
+func (c *call) checkPreflight() error {
+	if err := c.parseRequest(); err != nil {
+		return err
+	}
+	header := c.request.Header
+	if (header.Get("Origin") == "") || (header.Get(requestMethodHeader) == "") || (c.request.ContentLength != 0) {
+		return apierror.InvalidRequest.Errorf("OPTIONS needs Origin and %s, and no body", requestMethodHeader)
+	}
+	if c.response.Header()["Access-Control-Allow-Origin"] == nil {
+		return apierror.AccessForbidden.Errorf("no CORS rule of the bucket allows this origin, method and headers")
+	}
+	return nil
+}
+
+// setCORSHeaders applies the bucket's first rule that matches the request, if any.
+func (c *call) setCORSHeaders() {
+	view := c.Router.View()
+	if view == nil {
+		return
+	}
+	rules := view.BucketByName(c.bucket).GetCors().GetRules()
+	if len(rules) == 0 {
+		return
+	}
+	// A cached response to a request without Origin must not answer one with it.
+	c.setHeader("Vary", "Origin, "+requestHeadersHeader+", "+requestMethodHeader)
+	origin := c.request.Header.Get("Origin")
+	method := cmp.Or(c.request.Header.Get(requestMethodHeader), c.request.Method)
+	headerList := strings.ToLower(strings.Join(c.request.Header[requestHeadersHeader], ","))
+	headerNames := strings.Fields(strings.ReplaceAll(headerList, ",", " "))
+	if (origin == "") || (len(headerNames) > maxHeaderLines) {
+		return
+	}
+	for _, rule := range rules {
+		isRefused := func(name string) bool { return !matchesAnyPattern(rule.AllowedHeaders, name) }
+		isAllowed := matchesAnyPattern(rule.AllowedOrigins, origin) && slices.Contains(rule.AllowedMethods, method)
+		if isAllowed && !slices.ContainsFunc(headerNames, isRefused) {
+			c.applyCORSRule(rule, origin, headerNames)
+			return
+		}
+	}
+}
+
+func (c *call) applyCORSRule(rule *protocol.CorsRule, origin string, headerNames []string) {
+	if slices.Contains(rule.AllowedOrigins, "*") {
+		c.setHeader("Access-Control-Allow-Origin", "*")
+	} else {
+		c.setHeader("Access-Control-Allow-Origin", origin)
+		c.setHeader("Access-Control-Allow-Credentials", "true")
+	}
+	c.setHeader("Access-Control-Allow-Methods", strings.Join(rule.AllowedMethods, ", "))
+	if len(headerNames) > 0 {
+		c.setHeader("Access-Control-Allow-Headers", strings.Join(headerNames, ", "))
+	}
+	if len(rule.ExposedHeaders) > 0 {
+		c.setHeader("Access-Control-Expose-Headers", strings.Join(rule.ExposedHeaders, ", "))
+	}
+	if rule.MaxAgeSeconds > 0 {
+		c.setHeader("Access-Control-Max-Age", strconv.FormatUint(uint64(rule.MaxAgeSeconds), 10))
+	}
+}
+
+// matchesAnyPattern ignores the case of the patterns, each of which has at most one "*". text is in lowercase.
+func matchesAnyPattern(patterns []string, text string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		prefix, suffix, hasWildcard := strings.Cut(strings.ToLower(pattern), "*")
+		remainder, hasPrefix := strings.CutPrefix(text, prefix)
+		return hasPrefix && strings.HasSuffix(remainder, suffix) && (hasWildcard || (remainder == ""))
+	})
+}
