@@ -33,7 +33,7 @@ var ignoredHeaders = newSet(
 // An empty value asks for nothing. One account owns every bucket and object.
 var satisfiedValues = map[string][]string{
 	"X-Amz-Acl":                          {"private", "bucket-owner-full-control", "bucket-owner-read"},
-	"X-Amz-Object-Ownership":             {"BucketOwnerEnforced", "BucketOwnerPreferred", "ObjectWriter"},
+	"X-Amz-Object-Ownership":             {"BucketOwnerEnforced"},
 	"X-Amz-Bucket-Object-Lock-Enabled":   {"false"},
 	"X-Amz-Object-Lock-Legal-Hold":       {"OFF"},
 	"X-Amz-Checksum-Algorithm":           {"CRC32", "CRC32C", "CRC64NVME", "SHA1", "SHA256"},

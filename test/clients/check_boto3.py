@@ -5,7 +5,6 @@ import io
 import os
 import sys
 import unittest
-import urllib.error
 import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -105,17 +104,17 @@ class Boto3Test(unittest.TestCase):
             self.second_client.put_object(Bucket=BUCKET, Key="retried", Body=b"once", IfNoneMatch="*")
 
     def test_presigned_urls(self) -> None:
-        client = create_client(signature_version="s3v4")
         target = {"Bucket": BUCKET, "Key": "presigned a+b"}
-        url = client.generate_presigned_url("put_object", target)
-        urllib.request.urlopen(urllib.request.Request(url, b"content", method="PUT")).close()
-        with urllib.request.urlopen(client.generate_presigned_url("get_object", target)) as response:
-            self.assertEqual(response.read(), b"content")
-
-        url = create_client(signature_version="s3").generate_presigned_url("get_object", target)
-        with self.assertRaises(urllib.error.HTTPError) as caught:
-            urllib.request.urlopen(url)
-        self.assertIn(b"s3v4", caught.exception.read())
+        for parameter, client in (
+            ("AWSAccessKeyId", self.client),
+            ("X-Amz-Signature", create_client(signature_version="s3v4")),
+        ):
+            url = client.generate_presigned_url("put_object", target | {"ContentType": "text/plain"})
+            self.assertIn(parameter, url)
+            request = urllib.request.Request(url, parameter.encode(), {"Content-Type": "text/plain"}, method="PUT")
+            urllib.request.urlopen(request).close()
+            with urllib.request.urlopen(client.generate_presigned_url("get_object", target)) as response:
+                self.assertEqual(response.read(), parameter.encode())
 
     def test_lists_and_deletes_opaque_keys(self) -> None:
         keys = sorted(f"keys/{name}" for name in ("a", "a/", "a//b", "a/../b", "a+b c", "%41", "<&>"))

@@ -16,6 +16,7 @@ def create_store() -> Any:
     # With allow_delayed_open, a small file is written with one PutObject on the calling thread.
     return fs.S3FileSystem(
         endpoint_override=ENDPOINT_URL,
+        region="eu-west-2",
         tls_ca_file_path=os.environ.get("AWS_CA_BUNDLE"),
         allow_delayed_open=True,
         background_writes=False,

@@ -36,6 +36,13 @@ func TestClients(t *testing.T) {
 		"rclone":      testRclone,
 		"s5cmd":       testS5cmd,
 		"mc":          testMinIOClient,
+		"s3fs-fuse":   testS3FSFuse,
+		"s3cmd":       testS3cmd,
+		"restic":      testRestic,
+		"aws-crt":     testAWSCRT,
+		"javascript":  testJavaScriptSDK,
+		"curl":        testCurl,
+		"igv":         testIGV,
 		"samtools":    testSamtools,
 	}
 	for _, scheme := range []string{"http", "https"} {

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the S3 clients: conda-forge's into the directory $1, and Debian's system-wide.
+# Installs the S3 clients: conda-forge's and npm's into the directory $1, and Debian's system-wide.
 set -euo pipefail
 tools_directory=$(realpath -m "$1")
 
@@ -26,12 +26,17 @@ create_environment boto3 boto3=1.43.107 ruff=0.16.9 mypy=2.3.0
 create_environment s3fs s3fs=2026.9.0
 create_environment pyarrow pyarrow-core=25.0.0
 
-if [[ ! -x /usr/bin/aws || ! -x /usr/bin/samtools ]]; then
-	command -v apt-get >/dev/null || fail "apt-get is not on PATH; install awscli and samtools into /usr/bin"
+command -v npm >/dev/null || fail "npm is not on PATH; it is needed to install the JavaScript SDK and igv.js"
+npm install --prefix "$tools_directory/js" --silent --no-audit --no-fund --ignore-scripts --save-exact \
+	@aws-sdk/{client-s3,lib-storage,s3-request-presigner}@3.1203.0 igv@3.8.10 typescript@5.9.3 @types/node@20
+
+debian_packages=(awscli chromium curl restic s3cmd s3fs samtools)
+if ! ls /usr/bin/{aws,chromium,curl,restic,s3cmd,s3fs,samtools} >/dev/null 2>&1; then
+	command -v apt-get >/dev/null || fail "apt-get is not on PATH; install ${debian_packages[*]} into /usr/bin"
 	apt_get=(apt-get -o DPkg::Lock::Timeout=300)
 	if [[ $EUID -ne 0 ]]; then
 		apt_get=(sudo "${apt_get[@]}")
 	fi
 	"${apt_get[@]}" update
-	DEBIAN_FRONTEND=noninteractive "${apt_get[@]}" install --yes --no-install-recommends awscli samtools
+	DEBIAN_FRONTEND=noninteractive "${apt_get[@]}" install --yes --no-install-recommends "${debian_packages[@]}"
 fi

@@ -3,12 +3,14 @@
 package clients
 
 import (
+	"bytes"
 	"fmt"
 	"path/filepath"
 	"strings"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
@@ -36,6 +38,14 @@ func testAWSCLI(f *fixture, executable string) {
 		aws.run("s3", "sync", f.getURL(prefix+"/"), "download/"+prefix)
 		f.requireDirectory("download/"+prefix, run)
 	}
+
+	options := client.PutOptions{UserMetadata: map[string]string{"sample": "échantillon 样本"}}
+	_, err := f.store.Put(f.Context(), f.bucket, "unicode", bytes.NewReader(run["reads.bam"][:9<<20]), options)
+	require.NoError(f, err)
+	aws.run("s3", "cp", f.getURL("unicode"), f.getURL("unicode-copy"))
+	info, err := f.store.Stat(f.Context(), f.bucket, "unicode-copy")
+	require.NoError(f, err)
+	require.Equal(f, options.UserMetadata, info.UserMetadata)
 
 	aws.run("s3api", "put-object", "--bucket", f.bucket, "--key", "b%az", "--body", "run/b%az")
 	require.Equal(f, run["b%az"], f.readObject("b%az"))
@@ -70,6 +80,10 @@ func testRclone(f *fixture) {
 	rclone.run("touch", "--timestamp", "2020-01-02T03:04:05", remote+"/copy/b%az")
 	require.Contains(f, rclone.run("lsl", remote+"/copy/b%az"), "2020-01-02")
 	rclone.run("check", "--download", "run", remote+"/copy")
+
+	rclone.run("sync", "--metadata", "--metadata-set", "tier=REDUCED_REDUNDANCY", "--s3-storage-class", "STANDARD_IA",
+		"run", remote+"/tiered")
+	f.requireStored("tiered/", run)
 
 	// rclone must not take a native ETag for an MD5.
 	f.putNatively("native/", run)
@@ -106,6 +120,15 @@ func testMinIOClient(f *fixture) {
 	mc.run("cp", "--recursive", "--checksum", "CRC32C", "run/", "store/"+f.bucket+"/trailer/")
 	mc.run("cp", "--recursive", "store/"+f.bucket+"/trailer/", "download/")
 	f.requireDirectory("download", run)
+
+	remote := "store/" + f.bucket
+	mc.run("mirror", "--preserve", "run", remote+"/mirror")
+	mc.run("mv", "--recursive", remote+"/mirror/", remote+"/moved/")
+	mc.run("mirror", "--preserve", remote+"/moved", "mirror")
+	f.requireDirectory("mirror", run)
+	require.Contains(f, mc.run("stat", remote+"/moved/reads.bam"), "21 MiB")
+	mc.run("rm", "--recursive", "--force", remote)
+	f.requireStored("", nil)
 }
 
 func (f *fixture) runPython(environmentName, script string, arguments ...string) {
@@ -125,3 +148,68 @@ func testS3FS(f *fixture) {
 }
 
 func testPyArrow(f *fixture) { f.runPython("pyarrow", "check_pyarrow.py", f.bucket, f.endpoint) }
+
+func testAWSCRT(f *fixture) {
+	f.writeFile(".aws/config", []byte("[default]\ns3 =\n  preferred_transfer_client = crt\n"))
+	aws := f.newTool(f.findTool("clients/bin/aws"), "--endpoint-url", f.endpoint, "--region", "eu-west-2")
+	run := f.writeRun()
+	aws.run("s3", "cp", "--recursive", "run", f.getURL("run/"))
+	f.requireStored("run/", run)
+	aws.run("s3", "cp", "--recursive", f.getURL("run/"), "download")
+	f.requireDirectory("download", run)
+}
+
+func testS3cmd(f *fixture) {
+	address := f.cluster.S3Endpoints[0]
+	f.writeFile(".s3cfg", fmt.Appendf(nil, "[default]\nhost_base = %s\nhost_bucket = %s\nuse_https = %t\n",
+		address, address, f.scheme == "https"))
+	s3cmd := f.newTool("/usr/bin/s3cmd", "--stop-on-error")
+	run := f.writeRun()
+	s3cmd.run("sync", "run/", f.getURL("run/"))
+	s3cmd.run("modify", "--add-header", "x-amz-meta-lane:1", f.getURL("run/b%az"))
+	require.Contains(f, s3cmd.run("info", f.getURL("run/b%az")), "x-amz-meta-lane: 1")
+	require.Contains(f, s3cmd.run("info", f.getURL("")), "BucketOwner")
+	s3cmd.run("setacl", "--acl-private", f.getURL("run/b%az"))
+	s3cmd.run("mv", "--recursive", f.getURL("run/"), f.getURL("moved/"))
+	f.requireStored("run/", nil)
+	s3cmd.run("sync", "--signature-v2", f.getURL("moved/"), "download/")
+	f.requireDirectory("download", run)
+
+	_, location, _ := strings.Cut(s3cmd.run("signurl", f.getURL("moved/ACGT+TGCA.fastq"), "+60"), "://")
+	require.Equal(f, string(run["ACGT+TGCA.fastq"]), f.newCurl().run(f.scheme+"://"+strings.TrimSpace(location)))
+}
+
+func testRestic(f *fixture) {
+	f.environment = append(f.environment, "RESTIC_PASSWORD=test")
+	restic := f.newTool("/usr/bin/restic", "--repo", "s3:"+f.endpoint+"/"+f.bucket)
+	run := f.writeRun()
+	restic.run("init")
+	restic.run("backup", "run")
+	restic.run("check", "--read-data")
+	restic.run("restore", "latest", "--target", "restored")
+	f.requireDirectory("restored/run", run)
+}
+
+// testS3FSFuse mounts the bucket in its own namespaces, so neither the mount nor s3fs outlives the script.
+func testS3FSFuse(f *fixture) {
+	run := f.writeRun()
+	// s3fs renames a file above 25 MB with a multipart copy.
+	run["large.bam"] = testutil.GenerateBytes(60_000_000)
+	f.writeFile("run/large.bam", run["large.bam"])
+	f.environment = append(f.environment, "CURL_CA_BUNDLE="+f.caPath,
+		"AWSACCESSKEYID="+f.cluster.AccessKey, "AWSSECRETACCESSKEY="+f.cluster.SecretKey)
+	const script = `
+		[ -z "$CURL_CA_BUNDLE" ] || mount --bind "$CURL_CA_BUNDLE" /etc/ssl/certs/ca-certificates.crt
+		mkdir bucket
+		s3fs "$0" bucket -o "url=$1,use_path_request_style"
+		cp -a run bucket/run
+		chmod 644 bucket/run/large.bam
+		mv bucket/run bucket/moved
+		cp -r bucket/moved download
+		rm -r bucket/moved
+		umount bucket`
+	shell := f.newTool("/usr/bin/unshare", "--map-root-user", "--mount", "--pid", "--kill-child", "sh", "-ec", script)
+	shell.run(f.bucket, f.endpoint)
+	f.requireDirectory("download", run)
+	f.requireStored("", nil)
+}
