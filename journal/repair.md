@@ -58,6 +58,20 @@ cluster.
 The 15% alone kept the rebalancer running in a cluster of 240 nearly empty disks: it logged 1,187 shard visits with moves in 7 minutes,
 each with two scans. A start now also needs 5% of a disk's capacity, or a disk that has under a quarter of its share, as an added one does.
 
+The next run of that cluster still moved fragments throughout. A simulation showed two causes.
+
+1. One disk started a rebalance of all, which ended only when every disk was within 15%. Among many nearly empty disks under overwrites, that never happens.
+   The state is now kept per disk, and each move has such a disk as its source or target.
+2. At the start of a load the map lists some disks as empty, so they looked added. With only the first fix, that moved 183 fragments in one of three
+   runs on 48 servers, and 831 in one run on 240. A disk's share is now taken of what was stored one cycle earlier, which is all that may move anyway.
+
+`go test ./internal/metadata/repair -v -run AddedServerDoesNotKeep -servers N` adds a server, and then overwrites a quarter of the keys in each of 12 cycles.
+
+| Servers | The added disk's share | Fragments moved before | With both fixes |
+|---|---|---|---|
+| 48, 12 runs | 29 | 1,169 to 1,301 | 28 to 29 |
+| 240, 3 runs | 25 | 5,436 to 5,688 | 26 |
+
 ## Rates
 
 Per metadata server, chosen and not tuned: 5,000 fragments a second for the continuous audit, 50,000 after an election

@@ -111,18 +111,6 @@ func (l *leader) auditReopenings(reopenings map[uint32]*reopening) error {
 	return l.recordAudits(l.ctx, record)
 }
 
-// runCycles calls visit for each led shard in turn, and pauses for repair_delay before each cycle.
-func (s *Service) runCycles(activity string, visit func(*leader) error) {
-	for async.Sleep(s.ctx, s.topology.Load().view.Settings().RepairDelay()) == nil {
-		for _, l := range s.listLeaders() {
-			err := visit(l)
-			if err != nil {
-				l.logFailure(l.ctx, activity, err)
-			}
-		}
-	}
-}
-
 // auditDisks checks that disks have the shard's fragments that were issued from firstUnixMs on.
 // It removes the disks that do not answer from disks.
 func (l *leader) auditDisks(disks diskSet, firstUnixMs int64, limiter *rate.Limiter) error {

@@ -60,7 +60,11 @@ func (l *leader) proposeIndexCommand(command *protocol.Command) error {
 	return l.proposeCommand(l.ctx, command)
 }
 
-func (s *Service) runIndexCompactor() { s.runCycles("index compaction", (*leader).compactIndex) }
+func (s *Service) runIndexCompactor() {
+	for async.Sleep(s.ctx, s.topology.Load().view.Settings().RepairDelay()) == nil {
+		s.visitLeaders("index compaction", (*leader).compactIndex)
+	}
+}
 
 // compactIndex visits the whole index once. It begins at a random disk, so short terms starve none.
 func (l *leader) compactIndex() error {

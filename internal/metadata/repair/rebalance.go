@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
@@ -18,12 +19,13 @@ import (
 // sample of the cluster, and a move that cannot overshoot never has to be undone.
 
 const (
-	// rebalanceThreshold is the relative deviation from the mean utilization below which a rebalance ends.
+	// rebalanceThreshold is the relative deviation from the mean utilization below which a disk is balanced.
 	rebalanceThreshold = 0.15
-	// A rebalance starts only if that deviation is also minImbalanceRatio of the disk's capacity, since random placement
-	// alone exceeds rebalanceThreshold on nearly empty disks, or if it is below addedDiskDeviation.
-	minImbalanceRatio  = 0.05
-	addedDiskDeviation = -0.75
+	// A disk becomes unbalanced only if that deviation is also minImbalanceRatio of its capacity, since random
+	// placement alone exceeds rebalanceThreshold on nearly empty disks.
+	minImbalanceRatio = 0.05
+	// An added disk is unbalanced at any utilization. It holds less than addedDiskShareRatio of its share.
+	addedDiskShareRatio = 0.25
 	// rebalanceRateShare is the share of repair_bytes_per_second that a disk may receive.
 	rebalanceRateShare = 0.1
 	// minMoveCostBytes charges small fragments for their messages and their log entry.
@@ -61,26 +63,45 @@ func (b *rebalanceBackoff) startCycle(diskChangeEpoch uint64) bool {
 
 func (s *Service) runRebalancer() {
 	limiter := rate.NewLimiter(0, protocol.MaxFragmentBytes)
-	isRebalancing := false
-	s.runCycles(purposeRebalance, func(l *leader) error {
-		isRebalancing = l.topology.Load().needsRebalance(isRebalancing)
-		if !isRebalancing {
-			return nil
-		}
-		return l.rebalanceUntilDegraded(limiter)
-	})
+	unbalancedDisks := diskSet{}
+	cycleView := s.topology.Load().view
+	for async.Sleep(s.ctx, s.topology.Load().view.Settings().RepairDelay()) == nil {
+		previousView := cycleView
+		cycleView = s.topology.Load().view
+		s.visitLeaders(purposeRebalance, func(l *leader) error {
+			var tiers []map[uint32]float64
+			tiers, unbalancedDisks = l.topology.Load().findImbalance(unbalancedDisks, previousView)
+			if len(tiers) == 0 {
+				return nil
+			}
+			pass := &rebalancePass{leader: l, limiter: limiter, tiers: tiers, unbalancedDisks: unbalancedDisks}
+			return pass.rebalanceUntilDegraded()
+		})
+	}
 }
 
-// needsRebalance reports whether a rebalance should start or, if isRebalancing, continue.
-func (t *topology) needsRebalance(isRebalancing bool) bool {
-	return len(t.listUnbalancedTiers(isRebalancing)) > 0
+// rebalancePass is one cycle's work on one shard.
+type rebalancePass struct {
+	*leader
+	limiter *rate.Limiter
+	tiers   []map[uint32]float64
+	// unbalancedDisks has the source or the target of every move.
+	unbalancedDisks diskSet
 }
 
-// listUnbalancedTiers returns the deviations of each tier that needs a rebalance. A tier is the healthy disks of one
-// class or, unless the cluster has both flash and hard disks, all healthy disks.
-func (t *topology) listUnbalancedTiers(isRebalancing bool) (tiers []map[uint32]float64) {
+// findImbalance returns the unbalanced disks, and the deviations of each tier that has one. A tier is the healthy disks
+// of one class or, unless the cluster has both flash and hard disks, all healthy disks.
+//
+// A disk of previousDisks stays unbalanced until it is within rebalanceThreshold. That hysteresis is per disk: among
+// many nearly empty disks some always exceed the threshold, so a rebalance that waited for all would never end.
+//
+// A disk counts as added only by its share of what was already stored in previousView, the map of the previous cycle.
+// Newer stripes are not moved, and at the start of a load any disk may be listed as empty.
+func (t *topology) findImbalance(
+	previousDisks diskSet, previousView *clustermap.View,
+) (tiers []map[uint32]float64, unbalancedDisks diskSet) {
 	if clustermap.IsRebalancingPaused(t.view.Settings(), t.view.Nodes()) {
-		return nil
+		return nil, previousDisks
 	}
 	disksByClass := map[protocol.DiskClass][]*protocol.Disk{}
 	for _, disk := range t.view.Disks() {
@@ -96,18 +117,34 @@ func (t *topology) listUnbalancedTiers(isRebalancing bool) (tiers []map[uint32]f
 			disksByClass[class] = append(disksByClass[class], disk)
 		}
 	}
+	unbalancedDisks = diskSet{}
 	for _, disks := range disksByClass {
 		deviations, meanUtilization := computeDeviations(disks)
-		for _, deviation := range deviations {
+		agedRatio := computeAgedRatio(disks, previousView)
+		hasUnbalancedDisk := false
+		for diskID, deviation := range deviations {
 			isLarge := math.Abs(deviation)*meanUtilization > minImbalanceRatio
-			isSignificant := isLarge || (deviation < addedDiskDeviation)
-			if (math.Abs(deviation) > rebalanceThreshold) && (isRebalancing || isSignificant) {
-				tiers = append(tiers, deviations)
-				break
+			isAdded := 1+deviation < addedDiskShareRatio*agedRatio
+			if (math.Abs(deviation) > rebalanceThreshold) && (previousDisks[diskID] || isLarge || isAdded) {
+				unbalancedDisks[diskID] = true
+				hasUnbalancedDisk = true
 			}
 		}
+		if hasUnbalancedDisk {
+			tiers = append(tiers, deviations)
+		}
 	}
-	return tiers
+	return tiers, unbalancedDisks
+}
+
+// computeAgedRatio returns the bytes that disks stored in previousView relative to their present ones, at most 1.
+func computeAgedRatio(disks []*protocol.Disk, previousView *clustermap.View) float64 {
+	var previousBytes, storedBytes float64
+	for _, disk := range disks {
+		previousBytes += float64(previousView.Disk(disk.Id).GetStoredBytes())
+		storedBytes += float64(disk.StoredBytes)
+	}
+	return min(previousBytes/max(storedBytes, 1), 1)
 }
 
 // computeDeviations returns each disk's utilization relative to the mean of disks, minus 1.
@@ -157,32 +194,32 @@ func (l *leader) computeExcessBytes(topology *topology, deviations map[uint32]fl
 }
 
 // rebalanceUntilDegraded rebalances the shard while it has no degraded stripe.
-func (l *leader) rebalanceUntilDegraded(limiter *rate.Limiter) error {
-	ctx, cancel := context.WithCancel(l.ctx)
+func (p *rebalancePass) rebalanceUntilDegraded() error {
+	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
-	l.mutex.Lock()
-	l.cancelRebalance = cancel
-	mayBeDegraded := l.report.DegradedStripeCount > 0 || l.report.IsCountIncomplete
-	l.mutex.Unlock()
+	p.mutex.Lock()
+	p.cancelRebalance = cancel
+	mayBeDegraded := p.report.DegradedStripeCount > 0 || p.report.IsCountIncomplete
+	p.mutex.Unlock()
 	// Until a recovery is confirmed, the disks' sizes include fragments that no stripe references.
-	if mayBeDegraded || l.hasUnconfirmedRecovery() {
+	if mayBeDegraded || p.hasUnconfirmedRecovery() {
 		return nil
 	}
-	mayScan := l.rebalanceBackoff.startCycle(l.diskChangeEpoch.Load())
+	mayScan := p.rebalanceBackoff.startCycle(p.diskChangeEpoch.Load())
 	if !mayScan {
 		return nil
 	}
-	err := l.rebalanceShard(ctx, limiter)
+	err := p.rebalanceShard(ctx)
 	if (ctx.Err() != nil) || errors.Is(err, errRebalancingPaused) {
-		l.rebalanceBackoff.skipLimit = 0
+		p.rebalanceBackoff.skipLimit = 0
 		err = nil
 	}
 	return err
 }
 
-func (l *leader) rebalanceShard(ctx context.Context, limiter *rate.Limiter) error {
-	for _, deviations := range l.topology.Load().listUnbalancedTiers(true) {
-		err := l.rebalanceTier(ctx, limiter, deviations)
+func (p *rebalancePass) rebalanceShard(ctx context.Context) error {
+	for _, deviations := range p.tiers {
+		err := p.rebalanceTier(ctx, deviations)
 		if err != nil {
 			return err
 		}
@@ -191,42 +228,44 @@ func (l *leader) rebalanceShard(ctx context.Context, limiter *rate.Limiter) erro
 }
 
 // rebalanceTier moves fragments between the disks of deviations only.
-func (l *leader) rebalanceTier(ctx context.Context, limiter *rate.Limiter, deviations map[uint32]float64) error {
-	topology := l.topology.Load()
-	excessBytes, err := l.computeExcessBytes(topology, deviations)
+func (p *rebalancePass) rebalanceTier(ctx context.Context, deviations map[uint32]float64) error {
+	topology := p.topology.Load()
+	excessBytes, err := p.computeExcessBytes(topology, deviations)
 	if err != nil {
 		return err
 	}
-	settings, targetCount := topology.view.Settings(), 0
-	for _, deviation := range deviations {
-		if deviation < -rebalanceThreshold {
+	settings := topology.view.Settings()
+	targetCount := 0
+	for diskID, deviation := range deviations {
+		if p.unbalancedDisks[diskID] && (deviation < 0) {
 			targetCount++
 		}
 	}
-	limiter.SetLimit(rate.Limit(rebalanceRateShare * float64(settings.RepairBytesPerSecond) * float64(max(targetCount, 1)) / float64(topology.metadataServerCount)))
+	clusterBytesPerSecond := rebalanceRateShare * float64(settings.RepairBytesPerSecond) * float64(max(targetCount, 1))
+	p.limiter.SetLimit(rate.Limit(clusterBytesPerSecond / float64(topology.metadataServerCount)))
 	// Recent stripes are the most likely to be deleted soon.
-	newestUnixMs := l.options.WallClock().Add(-settings.RepairDelay()).UnixMilli()
-	group := &rebuildGroup{leader: l, purpose: purposeRebalance}
-	_, err = l.scanStripes(l.ctx, func(records []shard.StripeRecord) error {
-		view := l.topology.Load().view
+	newestUnixMs := p.options.WallClock().Add(-settings.RepairDelay()).UnixMilli()
+	group := &rebuildGroup{leader: p.leader, purpose: purposeRebalance}
+	_, err = p.scanStripes(p.ctx, func(records []shard.StripeRecord) error {
+		view := p.topology.Load().view
 		if clustermap.IsRebalancingPaused(view.Settings(), view.Nodes()) {
 			return errRebalancingPaused
 		}
 		for _, record := range records {
 			stripe := record.Stripe
-			if l.topology.Load().evaluateStripe(inspection{stripe: stripe}).unavailable != 0 {
+			if p.topology.Load().evaluateStripe(inspection{stripe: stripe}).unavailable != 0 {
 				continue
 			}
-			plan := l.planMove(stripe, excessBytes)
+			plan := p.planMove(stripe, excessBytes)
 			if plan == nil {
 				continue
 			}
-			l.rebalanceBackoff.skipLimit = 0
+			p.rebalanceBackoff.skipLimit = 0
 			// All later stripes are recent too, so the unused plan's change to excessBytes affects no move.
 			if protocol.AttemptID(stripe.AttemptId).UnixMilli() > newestUnixMs {
 				continue
 			}
-			if err := limiter.WaitN(ctx, max(stripe.FragmentSize(), minMoveCostBytes)); err != nil {
+			if err := p.limiter.WaitN(ctx, max(stripe.FragmentSize(), minMoveCostBytes)); err != nil {
 				return err
 			}
 			err := group.startRebuild(ctx, plan, priorityMove, nil)
@@ -237,14 +276,14 @@ func (l *leader) rebalanceTier(ctx context.Context, limiter *rate.Limiter, devia
 		return nil
 	})
 	if movedCount := group.waitForRebuilds(); movedCount > 0 {
-		l.logger.Info("moved fragments to emptier disks", "count", movedCount)
+		p.logger.Info("moved fragments to emptier disks", "count", movedCount)
 	}
 	return err
 }
 
 // planMove moves the stripe's fragment on the fullest disk, if that brings both
 // disks closer to their shares, and updates excessBytes. Otherwise it returns nil.
-func (l *leader) planMove(stripe *protocol.Stripe, excessBytes map[uint32]float64) *protocol.ReplaceFragments {
+func (p *rebalancePass) planMove(stripe *protocol.Stripe, excessBytes map[uint32]float64) *protocol.ReplaceFragments {
 	size, sourceIndex := float64(stripe.FragmentSize()), 0
 	for fragmentIndex, diskID := range stripe.DiskIds {
 		if excessBytes[diskID] > excessBytes[stripe.DiskIds[sourceIndex]] {
@@ -255,9 +294,10 @@ func (l *leader) planMove(stripe *protocol.Stripe, excessBytes map[uint32]float6
 	if excessBytes[sourceID] <= size/2 {
 		return nil
 	}
-	topology := l.topology.Load()
-	targetID, isFound := l.pickTarget(stripe.DiskIds, sourceIndex, func(diskID uint32) bool {
-		return -excessBytes[diskID] <= size/2 || topology.exceedsProvisionalLimit(stripe.DiskIds, sourceIndex, diskID)
+	topology := p.topology.Load()
+	targetID, isFound := p.pickTarget(stripe.DiskIds, sourceIndex, func(diskID uint32) bool {
+		isUseful := (p.unbalancedDisks[sourceID] || p.unbalancedDisks[diskID]) && (-excessBytes[diskID] > size/2)
+		return !isUseful || topology.exceedsProvisionalLimit(stripe.DiskIds, sourceIndex, diskID)
 	})
 	if !isFound {
 		return nil

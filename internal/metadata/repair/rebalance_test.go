@@ -26,7 +26,23 @@ func TestRebalanceStartsOnlyForSignificantImbalance(t *testing.T) {
 			clusterMap.Disks = append(clusterMap.Disks, disk)
 		}
 		topology := newTopology(clustermap.New(clusterMap))
-		require.Equal(t, test.shouldStart, topology.needsRebalance(false), name)
-		require.Equal(t, test.shouldContinue, topology.needsRebalance(true), name)
+		tiers, _ := topology.findImbalance(nil, topology.view)
+		require.Equal(t, test.shouldStart, len(tiers) > 0, name)
+		tiers, _ = topology.findImbalance(diskSet{1: true}, topology.view)
+		require.Equal(t, test.shouldContinue, len(tiers) > 0, name)
+		// Disk 2 is within the threshold unless another disk starts a rebalance anyway.
+		tiers, _ = topology.findImbalance(diskSet{2: true}, topology.view)
+		require.Equal(t, test.shouldStart, len(tiers) > 0, name)
 	}
+}
+
+func TestEmptyDiskAtTheStartOfALoadStartsNoRebalance(t *testing.T) {
+	clusterMap := &protocol.ClusterMap{Nodes: []*protocol.Node{{Epoch: 1, Id: 1}}}
+	emptyView := clustermap.New(clusterMap)
+	clusterMap.Disks = []*protocol.Disk{
+		{Epoch: 1, Id: 1, NodeId: 1, CapacityBytes: 1000},
+		{Epoch: 1, Id: 2, NodeId: 1, CapacityBytes: 1000, StoredBytes: 10},
+	}
+	_, unbalancedDisks := newTopology(clustermap.New(clusterMap)).findImbalance(nil, emptyView)
+	require.Empty(t, unbalancedDisks)
 }

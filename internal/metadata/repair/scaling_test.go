@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
@@ -18,7 +19,7 @@ import (
 )
 
 var (
-	scalingServerCount   = flag.Int("servers", 48, "storage servers in TestRepairUsesEveryServersRate")
+	scalingServerCount   = flag.Int("servers", 48, "storage servers in this file's tests")
 	scalingFragmentCount = flag.Int("fragments", 20, "lost fragments in TestRepairUsesEveryServersRate")
 	scalingFragmentBytes = flag.Int("fragment-bytes", 3<<20, "fragment size in TestRepairUsesEveryServersRate")
 )
@@ -92,5 +93,36 @@ func TestRepairUsesEveryServersRate(t *testing.T) {
 		minSeconds := max(float64(shareBytes-protocol.MaxFragmentBytes)/rateBytes, 0)
 		t.Logf("the repair took %s; equal shares take %.1f s", time.Since(startTime), minSeconds)
 		require.Less(t, time.Since(startTime).Seconds(), minSeconds+1.8)
+	})
+}
+
+// Random placement always leaves some of many nearly empty disks beyond rebalanceThreshold.
+func TestAddedServerDoesNotKeepNearlyEmptyClusterRebalancing(t *testing.T) {
+	const cycleCount, cycleInterval = 12, 10 * time.Second
+	serverCount := *scalingServerCount
+	keyCount := 4 * serverCount
+	configure := func(options *simcluster.Options) {
+		options.StorageCount = serverCount
+		options.Settings.RepairDelay.Duration = cycleInterval
+		options.Settings.ReadLease.Duration = 5 * time.Second
+	}
+	runWithCluster(t, configure, func(t *testing.T, f *fixture) {
+		const objectBytes = 256 << 10
+		for index := range keyCount {
+			f.putObject(fmt.Sprint("overwritten-", index), objectBytes)
+		}
+		added := f.AddNode(config.RoleStorage)
+		time.Sleep(4 * cycleInterval)
+		require.Positive(t, f.countReferences(added.Config.Name))
+		for cycle := range cycleCount {
+			for index := cycle % 4; index < keyCount; index += 4 {
+				f.putObject(fmt.Sprint("overwritten-", index), objectBytes)
+			}
+			time.Sleep(cycleInterval)
+		}
+		fragmentsPerDisk := 6 * len(f.objects) / serverCount
+		movedCount := f.sumRepairMetric("fragments")
+		t.Logf("moved %d fragments; a disk's share is %d", movedCount, fragmentsPerDisk)
+		require.Less(t, movedCount, 3*fragmentsPerDisk)
 	})
 }

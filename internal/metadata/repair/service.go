@@ -1,6 +1,3 @@
-// Package repair keeps the stripes of the shards that a metadata server leads
-// complete and balanced. It decides what to move; storage servers move the bytes.
-// Nothing here affects safety: each move is a ReplaceFragments, which the shard fences.
 package repair
 
 import (
@@ -177,6 +174,16 @@ func (s *Service) listLeaders() []*leader {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.Collect(maps.Values(s.leaders))
+}
+
+// visitLeaders calls visit for each led shard in turn, and logs its failures under activity.
+func (s *Service) visitLeaders(activity string, visit func(*leader) error) {
+	for _, l := range s.listLeaders() {
+		err := visit(l)
+		if err != nil {
+			l.logFailure(l.ctx, activity, err)
+		}
+	}
 }
 
 func (s *Service) runSupervisor() {
