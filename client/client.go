@@ -73,6 +73,7 @@ func WithLogger(logger *slog.Logger) Option {
 func New(config Config, options ...Option) (*Client, error) {
 	c := &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), logger: slog.New(slog.DiscardHandler)}
 	c.memory.setLimit(DefaultMemoryLimit)
+	c.tracer.sampledFraction = 1
 	c.tracer.slowThreshold = DefaultSlowRequestThreshold
 	for _, option := range options {
 		option(c)

@@ -77,6 +77,11 @@ func WithTraceHook(hook func(ctx context.Context, trace Trace)) Option {
 	return func(c *Client) { c.tracer.hook = hook }
 }
 
+// WithTraceSampling limits the trace hook, and its cost, to a random fraction of the operations. The default is 1.
+func WithTraceSampling(fraction float64) Option {
+	return func(c *Client) { c.tracer.sampledFraction = fraction }
+}
+
 // WithSlowRequestThreshold makes the logger of WithLogger receive the trace of an operation in which one step waited
 // for the cluster for at least threshold. A long transfer or a slow source alone does not count. 0 turns the log off.
 func WithSlowRequestThreshold(threshold time.Duration) Option {

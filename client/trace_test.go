@@ -113,3 +113,16 @@ func TestSlowRequestLogIgnoresSlowSource(t *testing.T) {
 		require.Positive(t, stats.DialCount)
 	})
 }
+
+func TestTraceSamplingLimitsHookButNotCounters(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		traceCount := 0
+		countTrace := func(context.Context, client.Trace) { traceCount++ }
+		f.store = f.newClient("client", client.WithTraceHook(countTrace), client.WithTraceSampling(0.25))
+		for range 400 {
+			f.requireAbsent("key")
+		}
+		require.InDelta(t, 100, traceCount, 60)
+		require.EqualValues(t, 400, f.store.GetStats().OperationCount)
+	})
+}

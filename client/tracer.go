@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -24,7 +25,8 @@ const (
 // tracer holds a client's tracing options and operation counters.
 type tracer struct {
 	// hook may be nil.
-	hook func(context.Context, Trace)
+	hook            func(context.Context, Trace)
+	sampledFraction float64
 	// slowThreshold is not positive if the slow-request log is off.
 	slowThreshold  time.Duration
 	slowLogLimiter *rate.Limiter
@@ -47,14 +49,18 @@ type tracedOperation struct {
 	name, bucket, key string
 	startTime         time.Time
 	recorder          tracing.Recorder
+	// isSampled means that the hook receives the trace.
+	isSampled bool
 }
 
 // startOperation returns the context for the operation's steps. The operation is nil if nothing consumes traces.
 func (c *Client) startOperation(ctx context.Context, name, bucket, key string) (context.Context, *tracedOperation) {
-	if (c.tracer.hook == nil) && (c.tracer.slowThreshold <= 0) {
+	isSampled := (c.tracer.hook != nil) && (rand.Float64() < c.tracer.sampledFraction)
+	if !isSampled && (c.tracer.slowThreshold <= 0) {
 		return ctx, nil
 	}
 	operation := &tracedOperation{ctx: ctx, name: name, bucket: bucket, key: key, startTime: time.Now()}
+	operation.isSampled = isSampled
 	return tracing.WithRecorder(ctx, &operation.recorder), operation
 }
 
@@ -72,7 +78,7 @@ func (c *Client) endOperation(operation *tracedOperation, err error) {
 		t.slowCount.Add(1)
 		c.logSlowOperation(operation, err)
 	}
-	if t.hook != nil {
+	if operation.isSampled {
 		t.hook(operation.ctx, c.buildTrace(operation, err))
 	}
 }
@@ -99,7 +105,8 @@ func (c *Client) logSlowOperation(operation *tracedOperation, err error) {
 }
 
 func (c *Client) buildTrace(operation *tracedOperation, err error) Trace {
-	stages := operation.recorder.GetStages()
+	var stackStorage [8]tracing.Stage
+	stages := operation.recorder.AppendStages(stackStorage[:0])
 	trace := Trace{
 		Operation: operation.name, Bucket: operation.bucket, Key: operation.key, Err: err,
 		Duration: time.Since(operation.startTime), Stages: make([]TraceStage, 0, len(stages)+1),

@@ -136,7 +136,7 @@ func (g *generator) pickStore() store {
 // newStore returns a client with connections of its own. Like an SDK, an S3 client has one endpoint.
 func (o *Options) newStore(clientIndex int) (store, error) {
 	if len(o.S3.Endpoints) == 0 {
-		native, err := client.New(o.Config, client.WithTraceHook(storeLatestTrace))
+		native, err := client.New(o.Config, o.getTraceOptions()...)
 		return nativeStore{client: native, bucket: o.Bucket}, err
 	}
 	tlsConfig, err := config.Client(o.Config).NewTLSConfig()

@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// sampledFraction keeps the cost of tracing small operations near 1% of a generator's CPU time.
+	sampledFraction = 0.2
 	// Operations are grouped by the stageBucketBits most significant bits of their latency.
 	stageBucketBits = 4
 	// stageShardCount keeps workers from contending for one mutex.
@@ -140,7 +142,7 @@ type stageCollector struct {
 	}
 }
 
-// addSample consumes trace, which is empty for an S3 operation.
+// addSample consumes trace, which is empty unless the operation was sampled.
 func (c *stageCollector) addSample(ended sample, trace *client.Trace) {
 	if (len(trace.Stages) > 0) && ended.kind.isCounted() && (ended.end >= c.windowStart.Load()) {
 		latency := time.Duration(ended.end - ended.start)
@@ -162,6 +164,14 @@ func (c *stageCollector) mergeShards() (merged stageHistogram) {
 
 // latestTraceKey is the context key of the *client.Trace that storeLatestTrace overwrites.
 type latestTraceKey struct{}
+
+func (o *Options) getTraceOptions() []client.Option {
+	fraction := sampledFraction
+	if o.Workload == "large" {
+		fraction = 1
+	}
+	return []client.Option{client.WithTraceHook(storeLatestTrace), client.WithTraceSampling(fraction)}
+}
 
 func storeLatestTrace(ctx context.Context, trace client.Trace) {
 	latest, isPresent := ctx.Value(latestTraceKey{}).(*client.Trace)

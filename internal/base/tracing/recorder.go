@@ -9,7 +9,6 @@ package tracing
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 )
@@ -36,6 +35,8 @@ type Recorder struct {
 	updateTime  time.Time
 	openCount   int
 	longestWait time.Duration
+	// stageStorage backs stages for a small put or get.
+	stageStorage [6]Stage
 }
 
 type recorderKey struct{}
@@ -45,11 +46,11 @@ func WithRecorder(ctx context.Context, recorder *Recorder) context.Context {
 	return context.WithValue(ctx, recorderKey{}, recorder)
 }
 
-// GetStages returns the stages in the order in which they first ended.
-func (r *Recorder) GetStages() []Stage {
+// AppendStages appends the stages to target, in the order in which they first ended.
+func (r *Recorder) AppendStages(target []Stage) []Stage {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.Clone(r.stages)
+	return append(target, r.stages...)
 }
 
 // GetLongestWait returns the elapsed time of the longest span that ended with EndWait.
@@ -67,19 +68,25 @@ func (r *Recorder) advanceTimeLocked() {
 	r.updateTime = now
 }
 
+func (r *Recorder) findStageLocked(name, address string) *Stage {
+	for index := range r.stages {
+		stage := &r.stages[index]
+		if (stage.Name == name) && (stage.SlowestCall.Address == address) {
+			return stage
+		}
+	}
+	return nil
+}
+
 func (r *Recorder) addToStageLocked(name string, duration time.Duration, call Call) {
-	const typicalStageCount = 4
-	index := slices.IndexFunc(r.stages, func(stage Stage) bool {
-		return (stage.Name == name) && (stage.SlowestCall.Address == call.Address)
-	})
-	if index < 0 {
+	stage := r.findStageLocked(name, call.Address)
+	if stage == nil {
 		if r.stages == nil {
-			r.stages = make([]Stage, 0, typicalStageCount)
+			r.stages = r.stageStorage[:0]
 		}
 		r.stages = append(r.stages, Stage{Name: name, Duration: duration, SpanCount: 1, SlowestCall: call})
 		return
 	}
-	stage := &r.stages[index]
 	stage.Duration += duration
 	stage.SpanCount++
 	if call.Latency > stage.SlowestCall.Latency {

@@ -29,7 +29,7 @@ func TestSpansShareElapsedTimeAndAccumulateByNameAndServer(t *testing.T) {
 			{Name: "local", Duration: 4 * time.Second, SpanCount: spanCount},
 			{Name: "remote", Duration: 4 * time.Second, SpanCount: spanCount, SlowestCall: slowCall},
 			{Name: "remote", Duration: 4 * time.Second, SpanCount: spanCount},
-		}, recorder.GetStages())
+		}, recorder.AppendStages(nil))
 		require.Equal(t, 12*time.Millisecond, recorder.GetLongestWait())
 	})
 }
