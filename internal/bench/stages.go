@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// sampledFraction keeps the cost of tracing small operations near 1% of a generator's CPU time.
+	// sampledFraction keeps the cost of tracing small operations small; see journal/tracing.md.
 	sampledFraction = 0.2
 	// Operations are grouped by the stageBucketBits most significant bits of their latency.
 	stageBucketBits = 4

@@ -14,9 +14,9 @@ import (
 func TestAnswersCarryQueueAndServiceTime(t *testing.T) {
 	runSimulated(t, ServerOptions{}, func(t *testing.T, f *fixture, _ *simnet.Network) {
 		calls := f.holdCalls(methodCustom, AccessKey)
-		for _, answerCall := range []func(*Call){
-			func(call *Call) { call.Reply(nil) },
-			func(call *Call) { call.Fail(protocol.Errorf(protocol.Code_NOT_FOUND, "absent")) },
+		for isFailure, answerCall := range map[bool]func(*Call){
+			false: func(call *Call) { call.Reply(nil) },
+			true:  func(call *Call) { call.Fail(protocol.Errorf(protocol.Code_NOT_FOUND, "absent")) },
 		} {
 			callLog := &tracing.CallLog{}
 			_, result := f.startCall(f.newPool(t), Request{Method: methodCustom, CallLog: callLog})
@@ -25,7 +25,8 @@ func TestAnswersCarryQueueAndServiceTime(t *testing.T) {
 			require.NoError(t, call.CheckDeadline())
 			time.Sleep(7 * time.Millisecond)
 			answerCall(call)
-			<-result
+			err := <-result
+			require.Equal(t, isFailure, err != nil)
 			timing := callLog.GetSlowestCall()
 			require.True(t, timing.IsAnswered)
 			require.Equal(t, 30*time.Millisecond, timing.QueueTime)

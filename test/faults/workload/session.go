@@ -53,7 +53,8 @@ func (w *Workload) newSession(name string) (*session, error) {
 		native: nativeStore{Client: native, name: name},
 		s3: s3Store{
 			name: name + "/s3", endpoints: w.options.S3Endpoints, transport: transport,
-			signer: sigv4.NewSigner(clientConfig.AccessKey, clientConfig.SecretKey, "us-east-1"), wallClock: clientConfig.WallClock,
+			signer:    sigv4.NewSigner(clientConfig.AccessKey, clientConfig.SecretKey, "us-east-1"),
+			wallClock: clientConfig.WallClock,
 		},
 		ctx: ctx,
 		close: sync.OnceFunc(func() {
