@@ -60,6 +60,7 @@ func (m *Model) recordFlush() {
 	m.headOffset = -1
 }
 
+// GetBusyTime returns the total service time of all requests.
 func (m *Model) GetBusyTime() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
