@@ -70,3 +70,21 @@ results as 1.16 in the test's sweep.
 A session can be lost, and a committed mixture is permanent. So each copied part also records its source's name, version
 and content hash, and the completion compares them. The session adds only the case in which all parts come from a longer
 version than the one whose size the client planned with.
+
+## Corrections after v0.2.0
+
+Other request sequences showed five ways to mix versions and three needless refusals. Each has a test that fails on v0.2.0.
+The sweep with real tools gives the same counts as before.
+
+| Fault | Cause | Fix | Rejected without a trial |
+|---|---|---|---|
+| A listing of other keys reopened a key | Each server recorded its own page, of which the client keeps only a part | Servers mark outdated entries, and the client reopens those that it returns, with lookups | A second pass with an upper bound doubles the cost of every listing |
+| A listing in mid-read reopened the key | Every listing counted as the start of a download | It reopens only what a listing opened, or after a refusal, except for `aws s3` and rclone | Ignoring listings: a program that sends no HEAD would be unguarded, or refused for an hour |
+| An abandoned HEAD reopened the key | A request can arrive after its retry | For a large or continued object the first lookup is refused, and only a waiting client repeats it | Comparing timestamps needs clocks. Repeating every reopen adds a round trip to gets of small hot keys |
+| A new leader lacked sessions | Copies were one-way, and the full copy followed the transfer | Copies are acknowledged. A failure, a restart or a change of leader causes a full copy | Delaying transfers does not cover a crash after a partition |
+| boto3 1.26 reopened with a late range from 0 | Its transfer manager sends no `If-Match` | Its ranges from 256 KiB continue | The same for every length or client refuses programs that read a file's header again |
+| Identical bytes were refused | A multipart checksum depends on the part boundaries | Sessions also compare the [CRC](immutable-content.md), which makes them 40 bytes instead of 32 | Comparing only CRCs refuses identical bytes over older objects |
+| A first range after a listing was refused | The listing fixed the content | The first range does, unless the tool uses listed sizes | |
+| A new presigned URL was refused | All URLs of one signer were one reader | The query is part of the reader | |
+
+The guard remains a heuristic. The exact protection is [immutable content](immutable-content.md), and a bucket can turn the guard off.

@@ -50,6 +50,8 @@ func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
 	default:
 		if previous.GetObject().GetIsImmutable() && (t.getRevision() >= protocol.Revision2) {
 			commit.Object.IsImmutable = true
+			// The content is the same, and a client of v0.2.0 sends no CRC.
+			commit.Object.Crc64 = cmp.Or(commit.Object.Crc64, previous.Object.Crc64)
 		}
 		t.replaceVersion(previous, t.acceptContent(commit, completion))
 		t.recordOutcome(write, fingerprint, t.addReceipt(t.newCommittedOutcome(previous), commit))

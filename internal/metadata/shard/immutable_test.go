@@ -49,6 +49,16 @@ func TestImmutabilityStartsAtRevision2(t *testing.T) {
 	r.requireOutcome(kindFailed, r.newPutWithChecksum("kept", "third"))
 }
 
+func TestIdenticalPutWithoutCRCKeepsThatOfImmutableVersion(t *testing.T) {
+	r := newReplica(t)
+	put := r.newPut("key")
+	put.GetCommit().Object.IsImmutable = true
+	put.GetCommit().Object.Crc64 = 7
+	r.requireOutcome(kindCommitted, put)
+	r.putObject("key")
+	require.EqualValues(t, 7, r.lookUpRange("key", 0, 0).Object.Crc64)
+}
+
 func TestTombstoneOfRevision1MatchesNoContent(t *testing.T) {
 	r := newReplicaAtRevision(t, protocol.Revision1)
 	r.isWriteOnce = true
