@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/base/crc"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
 )
 
 const (
@@ -95,8 +95,8 @@ func (p *partPipeline) startStripes(ctx context.Context, group *errgroup.Group, 
 
 // combineStripeCRCs requires that every stripe of the part has ended.
 func (p *partPipeline) combineStripeCRCs() (combined uint64) {
-	for _, crc := range p.stripeCRCs {
-		combined = checksum.CombineCRC64(combined, crc.value, crc.size)
+	for _, stripeSum := range p.stripeCRCs {
+		combined = crc.Combine64(combined, stripeSum.value, stripeSum.size)
 	}
 	return combined
 }
@@ -131,10 +131,10 @@ func (p *partPipeline) allocateStripe() stripeData {
 
 func (p *partPipeline) startStripe(ctx context.Context, group *errgroup.Group, data stripeData) {
 	p.inFlightCount++
-	crc := &stripeCRC{size: int64(len(data.Bytes))}
-	p.stripeCRCs = append(p.stripeCRCs, crc)
+	stripeSum := &stripeCRC{size: int64(len(data.Bytes))}
+	p.stripeCRCs = append(p.stripeCRCs, stripeSum)
 	group.Go(func() error {
-		crc.value = checksum.ComputeCRC64(data.Bytes)
+		stripeSum.value = crc.Compute64(data.Bytes)
 		startedAt := time.Now()
 		err := p.attachStripe(ctx, data)
 		p.source.releaseStripe(data)

@@ -12,9 +12,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/base/crc"
 	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
 )
 
 // PutOptions are the options of Put, PutFile, PutCommand and Stage.
@@ -200,7 +200,7 @@ func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, sour
 	}
 	defer reader.releaseStripe(data)
 	s.size, s.checksum = int64(len(data.Bytes)), xxh3.Hash128(data.Bytes).Bytes()
-	s.crc64 = checksum.ComputeCRC64(data.Bytes)
+	s.crc64 = crc.Compute64(data.Bytes)
 	if len(data.Bytes) <= int(reader.settings.InlineLimitBytes) {
 		s.inlineData = append(s.inlineData, data.Bytes...)
 	} else if err := s.probeCondition(ctx); err != nil {

@@ -9,9 +9,9 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/curlew-genomics/cpstore/internal/base/crc"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
-	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
 )
 
 const (
@@ -56,7 +56,7 @@ func (s *StagedObject) stageResumable(ctx context.Context, source io.Reader) err
 	s.size = s.options.Size
 	s.checksum = hasher.Sum128().Bytes()
 	for _, part := range s.parts {
-		s.crc64 = checksum.CombineCRC64(s.crc64, part.Crc64, int64(part.Size))
+		s.crc64 = crc.Combine64(s.crc64, part.Crc64, int64(part.Size))
 	}
 	return nil
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/google/uuid"
 	"github.com/zeebo/xxh3"
 
+	"github.com/curlew-genomics/cpstore/internal/base/crc"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
 )
 
 // UploadOptions are the options of CreateUpload.
@@ -211,14 +211,14 @@ func combineChecksums(parts []PartInfo) Checksum {
 }
 
 // combineCRCs returns the CRC of the concatenated parts, or 0 if that of a part is unknown.
-func combineCRCs(parts []PartInfo) (crc uint64) {
+func combineCRCs(parts []PartInfo) (combined uint64) {
 	for _, part := range parts {
 		if (part.CRC64 == 0) && (part.Size > 0) {
 			return 0
 		}
-		crc = checksum.CombineCRC64(crc, part.CRC64, part.Size)
+		combined = crc.Combine64(combined, part.CRC64, part.Size)
 	}
-	return crc
+	return combined
 }
 
 // AbortUpload discards an upload and its parts.

@@ -18,7 +18,7 @@ Only the last option was built.
 | Record a CRC-64 of every object and part, since CRCs can be combined without the data | Chosen |
 
 The CRC adds 9 bytes to a row. It decides only if one of the two objects has parts; otherwise the 128-bit hash does.
-It takes 1.4 to 1.8 µs for 64 KiB (`go test -bench CRC64 ./internal/stripe/checksum`, AMD EPYC). Five alternating runs of
+It takes 1.4 to 1.8 µs for 64 KiB (`go test -bench . ./internal/base/crc`, AMD EPYC). Five alternating runs of
 `cpstore put` with 512 MiB, on a local cluster in tmpfs with 8 cores of a shared machine:
 
 | | Wall time, s | Client's user time, s | Client's system time, s |

@@ -73,7 +73,7 @@ func TestPromiseReadSessionSurvivesLeadershipTransfer(t *testing.T) {
 			requests.Go(func() {
 				if getReader(index).send("GET /runs/key", nil, laterRange).status == http.StatusPartialContent {
 					splicedCount.Add(1)
-					f.Logf("reader %d continued in the new version, %v after the restart", index, time.Since(restartTime))
+					f.Logf("reader %d continued in the new version after %v", index, time.Since(restartTime))
 				}
 			})
 		}

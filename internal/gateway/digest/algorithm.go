@@ -13,7 +13,7 @@ import (
 
 	"github.com/minio/crc64nvme"
 
-	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
+	"github.com/curlew-genomics/cpstore/internal/base/crc"
 )
 
 // Algorithm is a value of x-amz-checksum-algorithm.
@@ -75,16 +75,16 @@ func (a *Algorithm) ComputeComposite(parts []Part) (string, error) {
 // ComputeFullObject returns the CRC of the concatenated parts without reading them.
 func (a *Algorithm) ComputeFullObject(parts []Part) (string, error) {
 	size := a.New().Size()
-	var crc uint64
+	var combined uint64
 	for _, part := range parts {
 		sum, err := decode(part.Checksum, size)
 		if err != nil {
 			return "", err
 		}
 		partCRC := binary.BigEndian.Uint64(append(make([]byte, 8-size), sum...))
-		crc = checksum.CombineCRCs(a.polynomial, crc, partCRC, part.Size)
+		combined = crc.CombineValues(a.polynomial, combined, partCRC, part.Size)
 	}
-	return Encode(binary.BigEndian.AppendUint64(nil, crc)[8-size:]), nil
+	return Encode(binary.BigEndian.AppendUint64(nil, combined)[8-size:]), nil
 }
 
 func decode(encoded string, size int) ([]byte, error) {

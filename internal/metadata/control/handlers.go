@@ -77,7 +77,8 @@ func (s *Service) authorizeChange(keyID string) error {
 	err = view.AuthorizeName(keyID, clustermap.AllBuckets, clustermap.Write)
 	if protocol.GetCode(err) == protocol.Code_PERMISSION_DENIED {
 		return protocol.Errorf(protocol.Code_PERMISSION_DENIED,
-			"changing, creating and deleting buckets requires an administrator key or a write grant on %q, which access key %q lacks", clustermap.AllBuckets, keyID)
+			"changing buckets requires an administrator key or a write grant on %q, which access key %q lacks",
+			clustermap.AllBuckets, keyID)
 	}
 	return err
 }

@@ -1,4 +1,5 @@
-package checksum
+// Package crc computes the CRC of an object from those of its parts.
+package crc
 
 import (
 	"math/bits"
@@ -6,16 +7,16 @@ import (
 	"github.com/minio/crc64nvme"
 )
 
-// ComputeCRC64 returns the CRC-64/NVME of data.
-func ComputeCRC64(data []byte) uint64 { return crc64nvme.Checksum(data) }
+// Compute64 returns the CRC-64/NVME of data.
+func Compute64(data []byte) uint64 { return crc64nvme.Checksum(data) }
 
-// CombineCRC64 is CombineCRCs for the results of ComputeCRC64.
-func CombineCRC64(prefixCRC, suffixCRC uint64, suffixSize int64) uint64 {
-	return CombineCRCs(crc64nvme.NVME, prefixCRC, suffixCRC, suffixSize)
+// Combine64 is CombineValues for the results of Compute64.
+func Combine64(prefixCRC, suffixCRC uint64, suffixSize int64) uint64 {
+	return CombineValues(crc64nvme.NVME, prefixCRC, suffixCRC, suffixSize)
 }
 
-// CombineCRCs returns the CRC of a concatenation without reading it. polynomial is bit-reversed.
-func CombineCRCs(polynomial, prefixCRC, suffixCRC uint64, suffixSize int64) uint64 {
+// CombineValues returns the CRC of a concatenation without reading it. polynomial is bit-reversed.
+func CombineValues(polynomial, prefixCRC, suffixCRC uint64, suffixSize int64) uint64 {
 	// crc(prefix + suffix) = crc(prefix) * x^(8 suffixSize) + crc(suffix), modulo the polynomial.
 	power := getUnitBit(polynomial) >> 8
 	for exponent := suffixSize; exponent > 0; exponent >>= 1 {
