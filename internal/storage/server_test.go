@@ -124,8 +124,13 @@ func TestUnusableDisksDoNotStopOthers(t *testing.T) {
 		})
 		for _, fragment := range fragments[:4] {
 			n.requireCode(protocol.Code_DISK_OFFLINE, "writer", newTestFragment(fragment.diskID, 0, 1).newWrite())
-			n.requireCode(protocol.Code_DISK_OFFLINE, "reader", fragment.newRead())
 			n.requireCode(protocol.Code_DISK_OFFLINE, protocol.NodeKeyID, fragment.newDelete())
+			synctest.Wait()
+			if fragment.diskID == 3 {
+				n.requirePresent(fragment)
+				continue
+			}
+			n.requireCode(protocol.Code_DISK_OFFLINE, "reader", fragment.newRead())
 			n.requireCode(protocol.Code_DISK_OFFLINE, protocol.NodeKeyID, rpc.Request{
 				Method: protocol.Method_CHECK_FRAGMENTS, Message: &protocol.CheckFragmentsRequest{DiskId: fragment.diskID, FragmentIds: fragment.id[:]},
 			})

@@ -152,8 +152,8 @@ func TestReadOnlyDiskIsASourceOfItsOwnRepair(t *testing.T) {
 		})
 		time.Sleep(15 * time.Second)
 		require.Contains(t, f.getDiskStatus("storage-1", firstDiskPath).OfflineReason, "read-only file system")
-		f.restartOn(f.GetNode("storage-2"), filesystem.NewMemory())
-		f.restartOn(f.GetNode("storage-3"), filesystem.NewMemory())
+		f.GetNode("storage-2").Kill()
+		f.GetNode("storage-3").Kill()
 		f.requireContents()
 
 		// Only a complete repair, also of the read-only disk, leaves every stripe with k fragments.
