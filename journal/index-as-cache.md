@@ -35,3 +35,6 @@ Keeping a failed store open for reads would not cover a restart, and would keep 
 mechanism for both: a second, read-only store that is opened on demand and closed when idle. It takes no lock, so attempts to open the
 disk for writing continue beside it. The disk stays offline in the map, which needs no new protocol state: clients already try an
 offline disk last, and repair empties it.
+
+The guess that repair needed no change was wrong. It judged stripes by the map, so with two servers lost and one read-only disk, 4 of
+40 stripes were readable and yet never rebuilt. It now asks offline disks about the stripes that would be unreadable without them.

@@ -137,6 +137,7 @@ func TestServerStartsWithAnotherNodesDisk(t *testing.T) {
 		require.Contains(t, f.getDiskStatus("storage-1", "/foreign").OfflineReason, `belongs to node "storage-2"`)
 		require.False(t, f.getDiskStatus("storage-1", firstDiskPath).IsOffline)
 		require.False(t, f.getDiskStatus("storage-1", secondDiskPath).IsOffline)
+		require.False(t, f.getDiskStatus("storage-2", firstDiskPath).IsOffline)
 	})
 }
 

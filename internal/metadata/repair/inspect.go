@@ -34,6 +34,8 @@ type inspection struct {
 	stripe *protocol.Stripe
 	// damaged fragments are missing or corrupt; the disks of unanswered ones did not say.
 	damaged, unanswered fragmentSet
+	// intact fragments were confirmed by their disks, which the map may list as offline.
+	intact fragmentSet
 }
 
 func (i inspection) isUndamaged() bool { return i.damaged == 0 }
@@ -102,12 +104,34 @@ type fragmentReference struct {
 	fragmentIndex int
 }
 
+// findOfflineSources returns the fragments on offline disks of running servers, if the stripe may be unreadable
+// without them. Such a disk serves reads if only its writes fail.
+func (t *topology) findOfflineSources(stripe *protocol.Stripe, scope checkScope) fragmentSet {
+	var sources fragmentSet
+	var availableCount uint32
+	for fragmentIndex, diskID := range stripe.DiskIds {
+		if t.health[diskID].isUnreachable {
+			disk := t.view.Disk(diskID)
+			if disk.IsOffline && !disk.IsReplaced && !t.view.Node(disk.NodeId).GetIsDown() {
+				sources |= 1 << fragmentIndex
+			}
+		} else if !scope.hasDisk(diskID) {
+			availableCount++
+		}
+	}
+	if availableCount >= stripe.DataFragmentCount {
+		return 0
+	}
+	return sources
+}
+
 func (r replica) checkFragments(ctx context.Context, stripes []*protocol.Stripe, scope checkScope) []inspection {
 	inspections, referencesByDisk := make([]inspection, len(stripes)), map[uint32][]fragmentReference{}
 	for index, stripe := range stripes {
 		inspections[index].stripe = stripe
+		offlineSources := r.topology.Load().findOfflineSources(stripe, scope)
 		for fragmentIndex, diskID := range stripe.DiskIds {
-			if scope.hasDisk(diskID) {
+			if scope.hasDisk(diskID) || offlineSources.hasIndex(fragmentIndex) {
 				referencesByDisk[diskID] = append(referencesByDisk[diskID], fragmentReference{&inspections[index], fragmentIndex})
 			}
 		}
@@ -130,10 +154,15 @@ func (r replica) checkFragments(ctx context.Context, stripes []*protocol.Stripe,
 				}
 				mutex.Lock()
 				for index, reference := range batch {
-					if inspected := reference.inspection; !isAnswering {
-						inspected.unanswered |= 1 << reference.fragmentIndex
-					} else if checksums[index] != inspected.stripe.Checksums[reference.fragmentIndex] {
+					inspected := reference.inspection
+					switch {
+					case isAnswering && (checksums[index] == inspected.stripe.Checksums[reference.fragmentIndex]):
+						inspected.intact |= 1 << reference.fragmentIndex
+					case !scope.hasDisk(diskID): // The map already counts the fragment as unavailable.
+					case isAnswering:
 						inspected.damaged |= 1 << reference.fragmentIndex
+					default:
+						inspected.unanswered |= 1 << reference.fragmentIndex
 					}
 				}
 				mutex.Unlock()

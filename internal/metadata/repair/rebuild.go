@@ -79,13 +79,13 @@ func (t *topology) findExcessFragments(diskIDs []uint32) (excess fragmentSet) {
 	return excess
 }
 
-func (h stripeHealth) isReadable() bool { return h.countSpareFragments(h.unavailable) >= 0 }
+func (h stripeHealth) isReadable() bool { return h.countSpareFragments(h.unavailable&^h.intact) >= 0 }
 
 func (h stripeHealth) computePriority() int {
 	if h.misplaced&h.unavailable == 0 {
 		return priorityMove
 	}
-	return h.countSpareFragments(h.unavailable)
+	return max(h.countSpareFragments(h.unavailable), 0)
 }
 
 // pickTarget is pickTargetInClass for the class of the fragment's present disk.
@@ -141,7 +141,7 @@ func (s *serverLoad) getCount(address string) int {
 // planRepair assigns a disk to as many misplaced fragments as have a valid one,
 // unavailable fragments first. It returns nil if nothing can be moved now.
 func (l *leader) planRepair(health stripeHealth) *protocol.ReplaceFragments {
-	if health.countSpareFragments(health.unavailable) < 0 {
+	if !health.isReadable() {
 		return nil
 	}
 	plan, diskIDs := &protocol.ReplaceFragments{Expected: health.stripe}, slices.Clone(health.stripe.DiskIds)
