@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/metadata/changelog"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simnet"
 )
@@ -23,7 +24,7 @@ func TestRowCacheIsDividedAmongShardsWithoutGenesis(t *testing.T) {
 	require.NoError(t, err)
 	defer db.Close()
 
-	server := &Server{options: Options{Router: router}, shardsByID: map[uint32]*shardState{}}
+	server := &Server{options: Options{Router: router}, shardsByID: map[uint32]*shardState{}, changeLog: changelog.New(0)}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	for shardID := range uint32(shardCount) {
