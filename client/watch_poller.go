@@ -16,8 +16,8 @@ import (
 const (
 	// maxWatchWait is how long a server holds a long poll, and so the age of an idle watcher's positions.
 	maxWatchWait = 10 * time.Second
-	// watchCheckInterval is how often a watcher compares its long polls with the cached leaders and map.
-	watchCheckInterval = 250 * time.Millisecond
+	// watchReplyTimeout follows a long poll's wait. It detects a silent server whose successor's announcement is lost.
+	watchReplyTimeout = 5 * time.Second
 )
 
 // watchPoller keeps one long poll open at each metadata server, for all the shards that the server leads.
@@ -32,10 +32,12 @@ type watchPoller struct {
 	calls  sync.WaitGroup
 	// results has room for one element per shard, so a send never blocks.
 	results chan watchResult
+	// routesChanged is signalled after a change of the map or the announcement of a leader.
+	routesChanged <-chan struct{}
+	unsubscribe   func()
 
 	// The remaining fields belong to the caller of receiveResponses.
 	cursor *watchCursor
-	ticker *time.Ticker
 	// polls and idleShardIDs are keyed by the address of the shards' leader.
 	polls        map[string]*longPoll
 	idleShardIDs map[string][]uint32
@@ -59,28 +61,36 @@ type watchResult struct {
 func startWatchPoller(client *Client, cursor *watchCursor) *watchPoller {
 	p := &watchPoller{
 		client: client, cursor: cursor, results: make(chan watchResult, len(cursor.Shards)),
-		ticker: time.NewTicker(watchCheckInterval), polls: map[string]*longPoll{}, idleShardIDs: map[string][]uint32{},
+		polls: map[string]*longPoll{}, idleShardIDs: map[string][]uint32{},
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.routesChanged, p.unsubscribe = client.router.SubscribeToRoutes()
 	p.startLeaderSearch(listShardIDs(uint32(len(cursor.Shards))))
 	return p
 }
 
 func (p *watchPoller) close() {
 	p.cancel()
-	p.ticker.Stop()
+	p.unsubscribe()
 	p.calls.Wait()
 }
 
-// receiveResponses waits for at most watchCheckInterval, and passes the events of the responses that have arrived to
-// consume. It advances the cursor past the events that consume accepts. An error is final.
+// receiveResponses waits for a result or a change of the routes, and passes the events of all results that have
+// arrived to consume. It advances the cursor past the events that consume accepts. An error is final.
 func (p *watchPoller) receiveResponses(ctx context.Context, consume func([]*protocol.WatchEvent) error) error {
+	if err := p.checkCursor(); err != nil {
+		return err
+	}
 	select {
 	case <-ctx.Done():
 		return nil
-	case <-p.ticker.C:
-		p.cancelMisdirectedPolls()
-		return p.checkCursor()
+	case <-p.routesChanged:
+		for address, poll := range p.polls {
+			if p.hasOtherLeader(address, poll.shardIDs) {
+				poll.cancel()
+			}
+		}
+		return nil
 	case result := <-p.results:
 		err := p.handleResult(result, consume)
 		for count := len(p.results); (count > 0) && (err == nil); count-- {
@@ -162,14 +172,18 @@ func (p *watchPoller) startLongPolls() {
 		}
 		delete(p.idleShardIDs, address)
 		slices.Sort(shardIDs)
-		p.startLongPoll(address, shardIDs)
+		if p.hasOtherLeader(address, shardIDs) {
+			p.startLeaderSearch(shardIDs)
+		} else {
+			p.startLongPoll(address, shardIDs)
+		}
 	}
 }
 
 func (p *watchPoller) startLongPoll(address string, shardIDs []uint32) {
 	request := p.cursor.newRequest(shardIDs)
 	request.WaitMs = uint32(async.AddJitter(maxWatchWait, 75, 100).Milliseconds())
-	ctx, cancel := context.WithTimeout(p.ctx, maxWatchWait+p.client.timeout)
+	ctx, cancel := context.WithTimeout(p.ctx, maxWatchWait+watchReplyTimeout)
 	poll := &longPoll{shardIDs: shardIDs, cancel: cancel}
 	p.polls[address] = poll
 	p.calls.Go(func() {
@@ -182,18 +196,12 @@ func (p *watchPoller) startLongPoll(address string, shardIDs []uint32) {
 	})
 }
 
-// cancelMisdirectedPolls ends the polls whose server is silent, or no longer the cached leader of all their shards.
-func (p *watchPoller) cancelMisdirectedPolls() {
-	router := p.client.router
-	for address, poll := range p.polls {
-		hasOtherLeader := func(shardID uint32) bool {
-			leaderAddress := router.GetLeaderAddress(shardID)
-			return (leaderAddress != address) && (leaderAddress != "")
-		}
-		if !router.Pool().IsResponsive(address) || slices.ContainsFunc(poll.shardIDs, hasOtherLeader) {
-			poll.cancel()
-		}
-	}
+// hasOtherLeader reports whether the cached leader of any of the shards is not at address.
+func (p *watchPoller) hasOtherLeader(address string, shardIDs []uint32) bool {
+	return slices.ContainsFunc(shardIDs, func(shardID uint32) bool {
+		leaderAddress := p.client.router.GetLeaderAddress(shardID)
+		return (leaderAddress != address) && (leaderAddress != "")
+	})
 }
 
 // startLeaderSearch sends requests that do not wait, until each shard's leader has answered one.

@@ -143,6 +143,7 @@ func (r *Router) handleAnnouncement(address string, message []byte) {
 			cache.lookupRoute.Store(nil)
 		}
 	}
+	r.signalAnnouncement()
 }
 
 // getUsableLeader returns the cached leader's address, or "" if there is none or it is unresponsive.

@@ -63,8 +63,9 @@ type Router struct {
 
 	urgentRefresh, lazyRefresh chan struct{}
 
-	mutex       sync.Mutex
-	subscribers map[chan struct{}]struct{}
+	mutex sync.Mutex
+	// subscribers maps each channel to whether announcements signal it too.
+	subscribers map[chan struct{}]bool
 	// watchError is why the last poll of the map failed, or nil.
 	watchError error
 	// stateChanged is closed and replaced when view or watchError changes.
@@ -83,7 +84,7 @@ func New(options Options) *Router {
 		options:       options,
 		urgentRefresh: make(chan struct{}, 1),
 		lazyRefresh:   make(chan struct{}, 1),
-		subscribers:   map[chan struct{}]struct{}{},
+		subscribers:   map[chan struct{}]bool{},
 		stateChanged:  make(chan struct{}),
 		nextRound:     newRefreshRound(),
 	}
@@ -184,12 +185,29 @@ func (r *Router) broadcastLocked() {
 }
 
 // Subscribe returns a channel that is signalled after each later change of View. Signals coalesce.
-func (r *Router) Subscribe() (changed <-chan struct{}, cancel func()) {
+func (r *Router) Subscribe() (changed <-chan struct{}, cancel func()) { return r.addSubscriber(false) }
+
+// SubscribeToRoutes is Subscribe with a further signal after each announcement has updated the cached leaders.
+func (r *Router) SubscribeToRoutes() (changed <-chan struct{}, cancel func()) {
+	return r.addSubscriber(true)
+}
+
+func (r *Router) signalAnnouncement() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for subscriber, includesAnnouncements := range r.subscribers {
+		if includesAnnouncements {
+			async.Notify(subscriber)
+		}
+	}
+}
+
+func (r *Router) addSubscriber(includesAnnouncements bool) (changed <-chan struct{}, cancel func()) {
 	r.start()
 	subscriber := make(chan struct{}, 1)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.subscribers[subscriber] = struct{}{}
+	r.subscribers[subscriber] = includesAnnouncements
 	return subscriber, func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
