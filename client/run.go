@@ -9,13 +9,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 const (
-	defaultRunConcurrency = 64
-	// A file occupies one unit of the concurrency per baseTransferBytes, up to maxFileWeight,
-	// since a large file is transferred in parallel by itself.
-	maxFileWeight = 16
+	// Small files are bound by round trips and syncs, which many of them share. See journal/runs-and-local-files.md.
+	maxDefaultConcurrency = 512
+	// descriptorsPerFile leaves most of a low descriptor limit to the connections.
+	descriptorsPerFile = 8
+	// The files in flight have at most defaultInFlightBytes. Each counts for at most
+	// maxFileWeightBytes, since a large file is transferred in parallel by itself.
+	defaultInFlightBytes = 64 << 20
+	maxFileWeightBytes   = 16 << 20
 )
 
 // RunInfo describes a published run.
@@ -62,33 +68,53 @@ func processFiles(parent context.Context, files []ManifestFile, concurrency int,
 	}
 	addProgress(0, 0)
 
+	return forEachFile(parent, files, concurrency, func(ctx context.Context, file *ManifestFile) error {
+		var unreportedBytes atomic.Int64
+		unreportedBytes.Store(file.Size)
+		err := process(ctx, file, func(byteCount int64) {
+			unreportedBytes.Add(-byteCount)
+			addProgress(byteCount, 0)
+		})
+		if err == nil {
+			addProgress(unreportedBytes.Load(), 1)
+		}
+		return err
+	})
+}
+
+// forEachFile is processFiles without progress. An explicit concurrency allows baseTransferBytes for each file.
+func forEachFile(
+	parent context.Context, files []ManifestFile, concurrency int, process func(context.Context, *ManifestFile) error,
+) error {
 	queue := make([]*ManifestFile, len(files))
 	for index := range files {
 		queue[index] = &files[index]
 	}
 	slices.SortStableFunc(queue, func(a, b *ManifestFile) int { return cmp.Compare(b.Size, a.Size) })
+	inFlightBytes := int64(min(concurrency, maxManifestEntryCount)) * baseTransferBytes
 	if concurrency <= 0 {
-		concurrency = defaultRunConcurrency
+		concurrency = min(1+rpc.GetDescriptorLimit()/descriptorsPerFile, maxDefaultConcurrency)
+		inFlightBytes = defaultInFlightBytes
 	}
-	slots := semaphore.NewWeighted(int64(concurrency))
+	budget := semaphore.NewWeighted(inFlightBytes)
+	var takenCount atomic.Int64
 	group, ctx := errgroup.WithContext(parent)
-	for _, file := range queue {
-		weight := min(1+file.Size/baseTransferBytes, maxFileWeight, int64(concurrency))
-		if err := slots.Acquire(ctx, weight); err != nil {
-			return cmp.Or(group.Wait(), convertError(parent, err, ErrUnavailable))
-		}
+	for range min(concurrency, len(queue)) {
 		group.Go(func() error {
-			defer slots.Release(weight)
-			var unreportedBytes atomic.Int64
-			unreportedBytes.Store(file.Size)
-			err := process(ctx, file, func(byteCount int64) {
-				unreportedBytes.Add(-byteCount)
-				addProgress(byteCount, 0)
-			})
-			if err == nil {
-				addProgress(unreportedBytes.Load(), 1)
+			for {
+				index := int(takenCount.Add(1)) - 1
+				if index >= len(queue) {
+					return nil
+				}
+				weight := min(queue[index].Size, maxFileWeightBytes, inFlightBytes)
+				if err := budget.Acquire(ctx, weight); err != nil {
+					return convertError(parent, err, ErrUnavailable)
+				}
+				if err := process(ctx, queue[index]); err != nil {
+					return err
+				}
+				budget.Release(weight)
 			}
-			return err
 		})
 	}
 	return group.Wait()

@@ -46,7 +46,7 @@ func hasDescriptor(conn net.Conn) bool {
 
 // addConnection tracks c until it fails. It first evicts idle connections in excess of the cache's capacity.
 func (s *socketCache) addConnection(c *clientConnection) {
-	limit := getDescriptorLimit()
+	limit := GetDescriptorLimit()
 	capacity := limit - max(limit/4, minReservedDescriptors)
 	isEvicted := true
 	for isEvicted {
@@ -136,7 +136,7 @@ func markLocalError(err error) error {
 	switch {
 	case hasErrno(err, syscall.EMFILE):
 		cause = fmt.Sprintf("this process has reached its limit of %d file descriptors (ulimit -n)",
-			getDescriptorLimit())
+			GetDescriptorLimit())
 	case hasErrno(err, syscall.ENFILE):
 		cause = "this machine has no free file descriptor (fs.file-max)"
 	case hasErrno(err, syscall.EADDRNOTAVAIL), hasErrno(err, syscall.EADDRINUSE):

@@ -19,7 +19,8 @@ const rawSyscallBytes = 256 << 10
 
 type writeVector = syscall.Iovec
 
-func getDescriptorLimit() int {
+// GetDescriptorLimit returns the number of file descriptors that the process may open.
+func GetDescriptorLimit() int {
 	var limit syscall.Rlimit
 	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
 	if err != nil {

@@ -10,8 +10,8 @@ import (
 
 type writeVector struct{}
 
-// getDescriptorLimit reports no limit, so idle connections are closed only once a dial has failed.
-func getDescriptorLimit() int { return math.MaxInt32 }
+// GetDescriptorLimit reports no limit, so idle connections are closed only once a dial has failed.
+func GetDescriptorLimit() int { return math.MaxInt32 }
 
 // useDescriptor leaves rawConn nil, so s uses only the net.Conn, and the other methods of this file are not called.
 func (*socket) useDescriptor(*net.TCPConn) {}
