@@ -17,6 +17,9 @@ import (
 // A staging directory is named stagingPrefix + DESTINATION-HOST-RANDOM, with hashes of the first two.
 const stagingPrefix = ".cpstore-download-"
 
+// minSyncfsFileCount keeps a small tree from waiting for the dirty pages of other programs.
+const minSyncfsFileCount = 2000
+
 // errLocked means that a running process holds the lock of a staging directory.
 var errLocked = errors.New("another download is using it")
 
@@ -81,9 +84,16 @@ func (s *stagingDirectory) buildTree(ctx context.Context, content Content, keeps
 		return err
 	}
 	defer root.Close()
+	// A sync of the file system reports the writeback errors since this open, also those of evicted inodes.
+	directory, err := root.Open(".")
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
 	tree := &Tree{
 		root: root, layout: content.Layout, hasDefaultACL: hasDefaultACL(s.path),
 		partialPaths: map[string]bool{}, directoryPaths: map[string]bool{".": true},
+		defersSyncs: len(content.Layout.Files) >= minSyncfsFileCount && hasReliableSyncfs(directory),
 	}
 	if err := tree.pruneDirectory("."); err != nil {
 		return err
@@ -94,7 +104,11 @@ func (s *stagingDirectory) buildTree(ctx context.Context, content Content, keeps
 	if err := tree.createRemainingEntries(ctx); err != nil {
 		return err
 	}
-	return tree.finishDirectories(keepsMovable)
+	err = tree.finishDirectories(keepsMovable)
+	if err == nil && tree.defersSyncs {
+		return syncFileSystem(directory)
+	}
+	return err
 }
 
 // pruneDirectory removes all entries below directoryPath except

@@ -134,7 +134,15 @@ func (f regularFile) evictCleanPages() { _ = unix.Fadvise(int(f.Fd()), 0, 0, uni
 // probeWriters reports whether a process of this machine has file open or mapped for writing, in which case
 // Linux refuses a read lease. Only the file's owner and a privileged process may request one.
 func probeWriters(file *os.File) (hasWriter, isKnown bool) {
-	descriptor := file.Fd()
+	// Unlike Fd, Control is safe while the end of a context closes the file.
+	raw, err := file.SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(descriptor uintptr) { hasWriter, isKnown = probeReadLease(descriptor) })
+	}
+	return hasWriter, isKnown
+}
+
+func probeReadLease(descriptor uintptr) (hasWriter, isKnown bool) {
 	_, err := unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_RDLCK)
 	if err == nil {
 		_, _ = unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_UNLCK)
@@ -143,7 +151,7 @@ func probeWriters(file *os.File) (hasWriter, isKnown bool) {
 	if !errors.Is(err, unix.EAGAIN) {
 		return false, false
 	}
-	switch getFileSystemType(file) {
+	switch getFileSystemType(descriptor) {
 	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
 		// These also refuse the lease if the server has not delegated the file.
 		return false, false
@@ -152,9 +160,9 @@ func probeWriters(file *os.File) (hasWriter, isKnown bool) {
 }
 
 // getFileSystemType returns the magic number of statfs(2), or 0 after an error.
-func getFileSystemType(file *os.File) uint32 {
+func getFileSystemType(descriptor uintptr) uint32 {
 	var status unix.Statfs_t
-	_ = unix.Fstatfs(int(file.Fd()), &status)
+	_ = unix.Fstatfs(int(descriptor), &status)
 	return uint32(status.Type)
 }
 
@@ -162,4 +170,23 @@ func getFileSystemType(file *os.File) uint32 {
 func hasDefaultACL(path string) bool {
 	_, err := unix.Getxattr(path, "system.posix_acl_default", nil)
 	return err == nil
+}
+
+// hasReliableSyncfs reports whether syncfs(2) on directory is as durable as an fsync of every file, and reports every
+// writeback error since directory was opened. That holds for these local file systems from Linux 5.17.
+func hasReliableSyncfs(directory *os.File) bool {
+	var system unix.Utsname
+	_ = unix.Uname(&system) // The version stays 0.0 after an error.
+	var major, minor int
+	_, _ = fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &major, &minor)
+	switch getFileSystemType(directory.Fd()) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC:
+		return (major > 5) || ((major == 5) && (minor >= 17))
+	}
+	return false
+}
+
+// syncFileSystem is a variable for the same reason as syncFile.
+var syncFileSystem = func(directory *os.File) error {
+	return os.NewSyscallError("syncfs", unix.Syncfs(int(directory.Fd())))
 }

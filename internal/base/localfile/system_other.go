@@ -3,6 +3,7 @@
 package localfile
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 )
@@ -25,3 +26,7 @@ func (regularFile) evictCleanPages() {}
 func probeWriters(*os.File) (hasWriter, isKnown bool) { return false, false }
 
 func hasDefaultACL(string) bool { return false }
+
+func hasReliableSyncfs(*os.File) bool { return false }
+
+func syncFileSystem(*os.File) error { return errors.ErrUnsupported }

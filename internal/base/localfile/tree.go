@@ -51,6 +51,8 @@ type Tree struct {
 	partialPaths map[string]bool
 	// hasDefaultACL means that the destination dictates access rights, which Attributes may only narrow.
 	hasDefaultACL bool
+	// defersSyncs means that one sync of the file system follows, instead of one for each entry.
+	defersSyncs bool
 
 	mutex sync.Mutex
 	// directoryPaths holds the directories that exist.
@@ -79,6 +81,9 @@ func (t *Tree) WriteFile(filePath string, write func(file *os.File, isPartial bo
 	attributes := t.layout.Files[filePath]
 	if err := t.setAttributes(filePath, file, attributes); err != nil {
 		return err
+	}
+	if t.defersSyncs {
+		return file.Close()
 	}
 	// Once the file is closed, the kernel may evict its inode, and with it the record of a failed writeback.
 	err = syncAndClose(file, nil)
@@ -200,7 +205,8 @@ func (t *Tree) finishDirectory(directoryPath string, attributes Attributes) erro
 		return err
 	}
 	defer directory.Close()
-	if err := t.setAttributes(directoryPath, directory, attributes); err != nil {
+	err = t.setAttributes(directoryPath, directory, attributes)
+	if err != nil || t.defersSyncs {
 		return err
 	}
 	return ignoreImpossibleSync(syncFile(directory))
