@@ -27,6 +27,7 @@ const (
 
 type options struct {
 	cpstorePath, peerDirectory, dataDirectory, outputDirectory string
+	fileDirectory                                              string
 	rowNames, storeNames                                       []string
 	roundCount, sweepRoundCount                                int
 	duration, warmup, sweepDuration, setupTimeout              time.Duration
@@ -87,7 +88,9 @@ func newCommand() *cobra.Command {
 	flags.StringVar(&o.cpstorePath, "cpstore", "bin/cpstore", "the cpstore executable")
 	flags.StringVar(&o.peerDirectory, "peers", ".tools/peers/bin", "directory that holds minio, weed and s5cmd")
 	flags.StringVar(&o.dataDirectory, "dir", os.TempDir(), "parent of each store's data directory; /dev/shm measures tmpfs")
-	flags.StringSliceVar(&o.rowNames, "rows", listRowNames(), "rows to measure")
+	flags.StringVar(&o.fileDirectory, "files-dir", "", "parent of the local files that a row copies (default: --dir)")
+	flags.StringSliceVar(&o.rowNames, "rows", listDefaultRowNames(),
+		"rows to measure; also "+strings.Join(optionalRowNames, " and "))
 	flags.StringSliceVar(&o.storeNames, "stores", storeNames, "stores to measure")
 	flags.IntVar(&o.roundCount, "rounds", 3, "runs of each row on each store")
 	flags.DurationVar(&o.duration, "duration", bench.SteadyStateDuration, "length of each measurement")

@@ -91,7 +91,7 @@ func formatMeasure(records []record, rowName string, figure measure) []string {
 				values = append(values, figure.getValue(next.Result))
 			}
 		}
-		if len(values) == 0 {
+		if len(values) == 0 || math.IsNaN(values[0]) {
 			cells = append(cells, "")
 			continue
 		}

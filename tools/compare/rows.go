@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/bench"
 )
@@ -44,10 +46,29 @@ func measureBandwidth(kind string) measure {
 }
 
 func measureDuration(kind, label string) measure {
-	return measure{label + " seconds", true, func(r *bench.Result) float64 { return r.Operations[kind].MaxMs / 1000 }}
+	return measure{label + " seconds", true, func(r *bench.Result) float64 {
+		operation, isMeasured := r.Operations[kind]
+		if !isMeasured {
+			return math.NaN()
+		}
+		return operation.MaxMs / 1000
+	}}
 }
 
-var fileSets = map[string]fileSet{"small-files": {10_000, 64 << 10}, "large-files": {4, 1 << 30}}
+var fileSets = map[string]fileSet{
+	"small-files": {10_000, 64 << 10},
+	"large-files": {4, 1 << 30},
+	"many-files":  {200_000, 8 << 10},
+	"huge-file":   {1, 20e9},
+}
+
+// optionalRowNames need too much time or space to be measured by default.
+var optionalRowNames = []string{"many-files", "huge-file"}
+
+var fileMeasures = []measure{
+	measureDuration("put", "upload"), measureDuration("get", "download"), measureDuration("verify", "verify"),
+	measureDuration("delete", "delete"), measureDuration("local_write", "local write"),
+}
 
 var rows = []row{
 	{"peak", func(o *options) string {
@@ -80,11 +101,17 @@ var rows = []row{
 	{"contention-1", func(*options) string {
 		return "--workload contention --size 1KiB --concurrency 1 --reader-pause 100ms"
 	}, []measure{swapRate, cpuCost}},
-	{"small-files", nil, []measure{measureDuration("put", "upload"), measureDuration("get", "download")}},
-	{"large-files", nil, []measure{measureDuration("put", "upload"), measureDuration("get", "download")}},
+	{"small-files", nil, fileMeasures},
+	{"large-files", nil, fileMeasures},
+	{"many-files", nil, fileMeasures},
+	{"huge-file", nil, fileMeasures},
 	{sweepRowName, func(o *options) string {
 		return fmt.Sprintf("--workload %s --keys %d --duration %s", o.sweepWorkload, o.sweepKeyCount, o.sweepDuration)
 	}, nil},
+}
+
+func listDefaultRowNames() []string {
+	return slices.DeleteFunc(listRowNames(), func(name string) bool { return slices.Contains(optionalRowNames, name) })
 }
 
 func listRowNames() []string {
