@@ -31,7 +31,8 @@ kill_node() {
 generate_run() (
 	mkdir -p "$work_directory/instrument/$1"
 	cd "$work_directory/instrument/$1"
-	mkdir -p Analysis/1/fastq InterOp
+	mkdir -p Analysis/1/fastq InterOp Thumbnail_Images
+	ln -s 1 Analysis/latest
 	echo "<RunInfo><Run Id=\"$1\"/></RunInfo>" >RunInfo.xml
 	printf '[Data]\r\nSample_ID,Lane\r\nsample-1,1\r\n' >"Sample Sheet.csv"
 	head -c 300K /dev/urandom >InterOp/QMetricsOut.bin
@@ -42,6 +43,7 @@ generate_run() (
 	for read_name in R1 R2; do
 		head -c "$((READ_SET_MIB * 512))K" /dev/urandom >"Analysis/1/fastq/sample-1_$read_name.fastq.gz"
 	done
+	chmod a-w Analysis/1/fastq/*
 	touch CopyComplete.txt
 )
 
