@@ -240,7 +240,8 @@ func (c *Client) callWatch(
 ) (*protocol.WatchObjectsResponse, error) {
 	response := &protocol.WatchObjectsResponse{}
 	_, err := c.router.Pool().Call(ctx, address, rpc.Request{
-		Method: protocol.Method_WATCH_OBJECTS, Message: request, Response: response, IsBackground: request.WaitMs > 0,
+		Method: protocol.Method_WATCH_OBJECTS, Message: request, Response: response,
+		IsBackground: request.WaitMs > 0, SkipsPings: request.WaitMs > 0,
 	})
 	return response, err
 }

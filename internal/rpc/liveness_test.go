@@ -69,6 +69,12 @@ func TestPingsKeepLongCallAliveAndStopWhenIdle(t *testing.T) {
 			synctest.Wait()
 			require.Zero(t, countPongsPerMinute())
 		}
+		_, result := f.startCall(pool, Request{Method: methodCustom, IsBackground: true, SkipsPings: true})
+		require.Zero(t, countPongsPerMinute())
+		require.NoError(t, f.callEcho(pool))
+		require.Zero(t, countPongsPerMinute())
+		(<-calls).Reply(nil)
+		require.NoError(t, <-result)
 	})
 }
 

@@ -17,6 +17,7 @@ type Pending struct {
 	frame        frame
 	method       protocol.Method
 	isBackground bool
+	skipsPings   bool
 	isEmbeddable bool
 	response     Message
 	done         func(payload *buffer.Buffer, err error)

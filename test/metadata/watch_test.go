@@ -162,6 +162,25 @@ func TestWatchFollowsFailoversWithoutScan(t *testing.T) {
 	}
 }
 
+// The watcher is partitioned while the new leaders announce themselves.
+func TestWatchLeavesSilentServerWithoutAnnouncement(t *testing.T) {
+	runSimulation(t, nil, func(_ *testing.T, f *fixture) {
+		watcher := f.startWatcher(f.NewClient("pipeline"), client.WatchOptions{})
+		f.requireReports(watcher, time.Second, nil)
+		f.GetLeader(0).PowerOff()
+		f.Network.Isolate("pipeline")
+		for _, node := range f.listMetadataNodes() {
+			if node.GetRunning() != nil {
+				node.Kill()
+				f.startNodes(node)
+			}
+		}
+		commits := f.putVersions("key-%d", 20)
+		f.Network.Heal()
+		f.requireReports(watcher, 20*time.Second, commits)
+	})
+}
+
 func TestWatchCatchesUpFromReplicasThatBeganWithSnapshots(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		watcher := f.startWatcher(f.store, client.WatchOptions{})
