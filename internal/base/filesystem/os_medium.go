@@ -1,11 +1,13 @@
 package filesystem
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/moby/sys/mountinfo"
@@ -22,6 +24,9 @@ const (
 	MediumUnknown
 	MediumRotational
 )
+
+// emulatedModels are the SCSI and ATA disks of QEMU, VirtualBox, VMware, Hyper-V and Google Cloud, in lower case.
+var emulatedModels = []string{"qemu harddisk", "vbox harddisk", "virtual disk", "persistentdisk"}
 
 func (o osFS) DetectMedium(path string) Medium {
 	var status unix.Stat_t
@@ -76,15 +81,42 @@ func readMedium(deviceDirectory string) Medium {
 		}
 		return medium
 	}
-	contents, _ := os.ReadFile(filepath.Join(directory, "queue", "rotational"))
-	rotational := strings.TrimSpace(string(contents))
-	// virtio-blk reports every device as rotational, whatever the host stores it on.
-	isVirtio := strings.HasPrefix(filepath.Base(directory), "vd")
-	switch {
-	case rotational == "0":
+	switch readAttribute(directory, "queue/rotational") {
+	case "0":
 		return MediumSolidState
-	case rotational == "1" && !isVirtio:
+	case "1":
+		return verifyRotationalFlag(directory)
+	}
+	return MediumUnknown
+}
+
+// verifyRotationalFlag returns the medium of a device that is flagged as rotational. A hypervisor's disks have that
+// flag by default, whatever the host stores them on, and a loop device inherits it from its backing file's device.
+func verifyRotationalFlag(directory string) Medium {
+	isVirtio := strings.HasPrefix(filepath.Base(directory), "vd")
+	model := strings.ToLower(readAttribute(directory, "device/model"))
+	if isVirtio || slices.Contains(emulatedModels, model) {
+		return MediumUnknown
+	}
+	backingPath := readAttribute(directory, "loop/backing_file")
+	if backingPath == "" {
+		return MediumRotational
+	}
+	var status unix.Stat_t
+	err := unix.Stat(backingPath, &status)
+	if err != nil {
+		return MediumUnknown
+	}
+	// Rdev is 0 unless the backing file is itself a device.
+	if unix.Major(cmp.Or(status.Rdev, status.Dev)) == 0 {
+		// There is no device to inherit from, so an administrator has set the flag.
 		return MediumRotational
 	}
 	return MediumUnknown
+}
+
+// readAttribute returns the value of a sysfs attribute, or "" if it cannot be read.
+func readAttribute(directory, name string) string {
+	contents, _ := os.ReadFile(filepath.Join(directory, name))
+	return strings.TrimSpace(string(contents))
 }

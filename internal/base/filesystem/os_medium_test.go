@@ -7,6 +7,7 @@ import (
 	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestReadMediumFollowsPartitionsAndStackedDevices(t *testing.T) {
@@ -32,6 +33,34 @@ func TestReadMediumFollowsPartitionsAndStackedDevices(t *testing.T) {
 		for _, name := range names {
 			require.Equal(t, expected, readMedium(filepath.Join(directory, name)), name)
 		}
+	}
+}
+
+func TestVirtualDiskIsNotTakenForHardDisk(t *testing.T) {
+	// A loop device inherits its flag only from a file system on a block device.
+	var status unix.Stat_t
+	require.NoError(t, unix.Stat("os_medium.go", &status))
+	loopMedium := MediumUnknown
+	if unix.Major(status.Dev) == 0 {
+		loopMedium = MediumRotational
+	}
+	for _, test := range []struct {
+		attribute, value string
+		expected         Medium
+	}{
+		{"device/model", "ST16000NM001G-2K", MediumRotational},
+		{"device/model", "QEMU HARDDISK   ", MediumUnknown},
+		{"device/model", "Virtual Disk    ", MediumUnknown},
+		{"loop/backing_file", "/images/disk.img (deleted)", MediumUnknown},
+		{"loop/backing_file", "os_medium.go", loopMedium},
+		{"loop/backing_file", "/proc/version", MediumRotational},
+	} {
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, fstest.MapFS{
+			"queue/rotational": {Data: []byte("1\n")},
+			test.attribute:     {Data: []byte(test.value + "\n")},
+		}))
+		require.Equal(t, test.expected, readMedium(directory), test.value)
 	}
 }
 
