@@ -46,12 +46,12 @@ type collector struct {
 	store      *segment.Store
 	recentPass recentPass
 	digestPass digestPass
-	// settledAt holds, by shard ID, the start of the last round that left none of the shard's due questions open.
-	settledAt map[uint32]segment.Uptime
+	// completedAt holds, by shard ID, the start of the last round that completed all of the shard's due queries.
+	completedAt map[uint32]segment.Uptime
 }
 
 func newCollector(d *disk, store *segment.Store) *collector {
-	c := &collector{disk: d, store: store, settledAt: map[uint32]segment.Uptime{}}
+	c := &collector{disk: d, store: store, completedAt: map[uint32]segment.Uptime{}}
 	c.restartPasses()
 	return c
 }
@@ -96,7 +96,7 @@ func getRoundInterval(settings *protocol.Settings) time.Duration {
 }
 
 func (c *collector) runRound(ctx context.Context, r *round) {
-	err := c.settleUnconfirmed(ctx, r)
+	err := c.collectUnconfirmed(ctx, r)
 	if err == nil {
 		err = c.recentPass.checkNextPage(ctx, r)
 	}
@@ -125,15 +125,15 @@ func (c *collector) visitUnconfirmed(visit func([]segment.UnconfirmedFragment) e
 	}
 }
 
-// settleUnconfirmed asks every question that has become due since its shard was last settled.
-func (c *collector) settleUnconfirmed(ctx context.Context, r *round) error {
+// collectUnconfirmed applies the verdict of each unconfirmed fragment with a query due since completedAt.
+func (c *collector) collectUnconfirmed(ctx context.Context, r *round) error {
 	now := c.store.GetUptime()
 	err := c.visitUnconfirmed(func(page []segment.UnconfirmedFragment) error {
 		var dueIDs, expiredIDs []protocol.FragmentID
 		for _, fragment := range page {
 			age := now.Sub(fragment.Since)
-			settledAge := c.settledAt[r.getShardID(fragment.ID)].Sub(fragment.Since)
-			if countQuestions(r.settings, age) == countQuestions(r.settings, settledAge) {
+			completedAge := c.completedAt[r.getShardID(fragment.ID)].Sub(fragment.Since)
+			if countDueQueries(r.settings, age) == countDueQueries(r.settings, completedAge) {
 				continue
 			}
 			dueIDs = append(dueIDs, fragment.ID)
@@ -141,22 +141,22 @@ func (c *collector) settleUnconfirmed(ctx context.Context, r *round) error {
 				expiredIDs = append(expiredIDs, fragment.ID)
 			}
 		}
-		return r.settleFragments(ctx, dueIDs, expiredIDs)
+		return r.collectFragments(ctx, dueIDs, expiredIDs)
 	})
 	if err != nil {
 		return err
 	}
 	for shardID := range r.settings.ShardCount {
-		if !r.hasOpenQuestion[shardID] {
-			c.settledAt[shardID] = now
+		if !r.needsRetry[shardID] {
+			c.completedAt[shardID] = now
 		}
 	}
 	return nil
 }
 
-// countQuestions returns the number of questions that are due for a fragment by an age. The first is due after one
-// round, when nearly all are committed; the next each time that the age has doubled, and at each stage_timeout.
-func countQuestions(settings *protocol.Settings, age time.Duration) int {
+// countDueQueries returns the number of verdict queries that are due for a fragment by an age. The first is due after
+// one round, when nearly all are committed; the next each time that the age has doubled, and at each stage_timeout.
+func countDueQueries(settings *protocol.Settings, age time.Duration) int {
 	age = max(age, 0)
 	roundCount := min(age, settings.StageTimeout()) / getRoundInterval(settings)
 	return bits.Len64(uint64(roundCount)) + int(age/settings.StageTimeout())
@@ -175,7 +175,7 @@ func (c *collector) publishBacklog() {
 	if err != nil {
 		return // The store is offline, which its supervisor reports.
 	}
-	retainedAge := max(c.store.GetRetainedAge(), c.store.GetGarbageAge())
+	retainedAge := max(c.store.GetRetainedAge(), c.store.GetDeadSpaceAge())
 	if summary.fragmentCount > 0 || retainedAge > 0 {
 		summary.oldestSince = time.Now().Add(-max(c.store.GetUptime().Sub(oldestSince), retainedAge))
 		c.store.RecordUptime()

@@ -14,7 +14,7 @@ const (
 	maxUnansweredCount = 64 << 10
 )
 
-// recentPass asks once, after the store opens, about each fragment that is too young for the digestPass. A disk that
+// recentPass fetches, once per opening, the verdict of each fragment that is too young for the digestPass. A disk that
 // was rolled back has fragments whose deletes nobody will repeat. Its cursor is in the store's Progress.
 type recentPass struct {
 	store *segment.Store

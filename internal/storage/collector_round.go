@@ -43,16 +43,16 @@ type round struct {
 	diskID   uint32
 	settings *protocol.Settings
 	// isUnreachable holds the shards that answered nothing in an exchange. The round
-	// asks them no more, so each costs one timeout however many fragments it has.
+	// sends them no more requests, so each costs one timeout however many fragments it has.
 	isUnreachable map[uint32]bool
-	// hasOpenQuestion holds the shards with a question or an abort that the next round must repeat.
-	hasOpenQuestion map[uint32]bool
+	// needsRetry holds the shards with a verdict query or an abort that the next round must repeat.
+	needsRetry map[uint32]bool
 }
 
 func newRound(d *disk, store *segment.Store, diskID uint32, settings *protocol.Settings) *round {
 	return &round{
 		disk: d, store: store, diskID: diskID, settings: settings,
-		isUnreachable: map[uint32]bool{}, hasOpenQuestion: map[uint32]bool{},
+		isUnreachable: map[uint32]bool{}, needsRetry: map[uint32]bool{},
 	}
 }
 
@@ -70,8 +70,8 @@ func (r *round) limitExchange(ctx context.Context) (context.Context, context.Can
 	return context.WithTimeout(ctx, max(getRoundInterval(r.settings), minExchangeTimeout))
 }
 
-// settleFragments acts on the verdicts on ids. It proposes to abort the pending ones of expiredIDs, a subset.
-func (r *round) settleFragments(ctx context.Context, ids, expiredIDs []protocol.FragmentID) error {
+// collectFragments applies the verdicts of ids. It proposes to abort the pending ones of expiredIDs, a subset.
+func (r *round) collectFragments(ctx context.Context, ids, expiredIDs []protocol.FragmentID) error {
 	verdicts, err := r.applyVerdicts(ctx, ids)
 	if err != nil {
 		return err
@@ -80,7 +80,7 @@ func (r *round) settleFragments(ctx context.Context, ids, expiredIDs []protocol.
 	r.abortAttempts(ctx, pendingIDs)
 	verdicts, err = r.applyVerdicts(ctx, pendingIDs)
 	for _, id := range verdicts.selectIDs(pendingIDs, protocol.Verdict_VERDICT_PENDING) {
-		r.hasOpenQuestion[r.getShardID(id)] = true
+		r.needsRetry[r.getShardID(id)] = true
 	}
 	return err
 }
@@ -101,11 +101,11 @@ func (r *round) recheckFragments(ctx context.Context, ids []protocol.FragmentID)
 	return verdicts.selectUnanswered(ids), err
 }
 
-// applyVerdicts asks about fragments, deletes those with a DEAD verdict and confirms those with a KEEP verdict.
+// applyVerdicts fetches the verdicts of ids, deletes the DEAD fragments and confirms the KEEP ones.
 // Any other verdict, like a missing one, changes nothing.
 func (r *round) applyVerdicts(ctx context.Context, ids []protocol.FragmentID) (verdictMap, error) {
-	askedAt := r.store.GetUptime()
-	verdicts := r.askShards(ctx, ids)
+	requestedAt := r.store.GetUptime()
+	verdicts := r.fetchReachableVerdicts(ctx, ids)
 	// A store that has a new ID takes new fragments, which a leader with a stale map declares dead under the old one.
 	currentDiskID := r.disk.findRecord(r.disk.options.Router.View()).GetId()
 	if currentDiskID != r.diskID {
@@ -117,21 +117,22 @@ func (r *round) applyVerdicts(ctx context.Context, ids []protocol.FragmentID) (v
 			return nil, err
 		}
 	}
-	err := r.store.Confirm(verdicts.selectIDs(ids, protocol.Verdict_VERDICT_KEEP), askedAt)
+	err := r.store.Confirm(verdicts.selectIDs(ids, protocol.Verdict_VERDICT_KEEP), requestedAt)
 	return verdicts, cmp.Or(err, ctx.Err())
 }
 
-func (r *round) askShards(ctx context.Context, ids []protocol.FragmentID) verdictMap {
-	askedIDs := slices.DeleteFunc(slices.Clone(ids), func(id protocol.FragmentID) bool {
+// fetchReachableVerdicts skips the shards in isUnreachable, and updates that and needsRetry.
+func (r *round) fetchReachableVerdicts(ctx context.Context, ids []protocol.FragmentID) verdictMap {
+	requestedIDs := slices.DeleteFunc(slices.Clone(ids), func(id protocol.FragmentID) bool {
 		return r.isUnreachable[r.getShardID(id)]
 	})
 	exchangeCtx, cancel := r.limitExchange(ctx)
 	defer cancel()
 	var mutex sync.Mutex
-	verdicts := make(verdictMap, len(askedIDs))
+	verdicts := make(verdictMap, len(requestedIDs))
 	hasAnswered := map[uint32]bool{}
 	storeID := r.disk.store.ID()
-	err := fetchVerdicts(exchangeCtx, r.disk.options.Router, r.diskID, storeID, askedIDs, func(batch []answer) {
+	err := fetchVerdicts(exchangeCtx, r.disk.options.Router, r.diskID, storeID, requestedIDs, func(batch []answer) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, a := range batch {
@@ -144,7 +145,7 @@ func (r *round) askShards(ctx context.Context, ids []protocol.FragmentID) verdic
 	}
 	for _, id := range verdicts.selectUnanswered(ids) {
 		shardID := r.getShardID(id)
-		r.hasOpenQuestion[shardID] = true
+		r.needsRetry[shardID] = true
 		r.isUnreachable[shardID] = !hasAnswered[shardID]
 	}
 	return verdicts

@@ -36,8 +36,8 @@ func TestCollectorFollowsVerdicts(t *testing.T) {
 		require.Less(t, n.memory.GetAllocatedBytes("/disk-1/segments"), int64(32<<10))
 		require.Zero(t, n.getMetric("oldest_unconfirmed_fragment_age_seconds"))
 		c.inspect(func() {
-			require.Equal(t, 1, c.questionCounts[kept.id])
-			require.LessOrEqual(t, c.questionCounts[orphan.id], 8)
+			require.Equal(t, 1, c.queryCounts[kept.id])
+			require.LessOrEqual(t, c.queryCounts[orphan.id], 8)
 		})
 
 		// A write that arrives after its delete is collected again.
@@ -246,9 +246,9 @@ func TestDelayedKeepVerdictDoesNotConfirmLaterWrite(t *testing.T) {
 		fragment := n.write(1, 0, 100)
 		n.write(1, 1, 100)
 		c.setVerdict(protocol.Verdict_VERDICT_KEEP, fragment)
-		for questionCount := 0; questionCount == 0; {
+		for queryCount := 0; queryCount == 0; {
 			time.Sleep(time.Second)
-			c.inspect(func() { questionCount = c.questionCounts[fragment.id] })
+			c.inspect(func() { queryCount = c.queryCounts[fragment.id] })
 		}
 
 		c.setVerdict(protocol.Verdict_VERDICT_DEAD, fragment)

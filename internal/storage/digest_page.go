@@ -19,7 +19,7 @@ type digestPage struct {
 }
 
 // compareWithShards sends the digests, then the fingerprints of the shards that differ,
-// and then asks for the verdicts on the fragments that those shards do not reference.
+// and then fetches the verdicts on the fragments that those shards do not reference.
 // It skips the shards in hasDeferred, and adds those that defer this page.
 func (p *digestPage) compareWithShards(ctx context.Context, r *round, hasDeferred map[uint32]bool) error {
 	shardIDs := slices.DeleteFunc(slices.Collect(maps.Keys(p.shards)), func(shardID uint32) bool {
@@ -64,7 +64,7 @@ func (p *digestPage) fetchComparisons(
 	var mutex sync.Mutex
 	results := map[uint32]*protocol.ShardComparison{}
 	router := r.disk.options.Router
-	askServer := func(ctx context.Context, address string, shardIDs []uint32) ([]*protocol.Redirect, error) {
+	fetchFromServer := func(ctx context.Context, address string, shardIDs []uint32) ([]*protocol.Redirect, error) {
 		request := &protocol.CompareDigestsRequest{DiskId: r.diskID, FirstUnixMs: p.firstUnixMs, EndUnixMs: p.endUnixMs}
 		for _, shardID := range shardIDs {
 			request.Shards = append(request.Shards, p.buildDigest(shardID, listsFingerprints))
@@ -83,7 +83,7 @@ func (p *digestPage) fetchComparisons(
 		}
 		return response.Redirects, nil
 	}
-	err := router.CallShards(exchangeCtx, shardIDs, askServer)
+	err := router.CallShards(exchangeCtx, shardIDs, fetchFromServer)
 	if (err != nil) && (ctx.Err() == nil) {
 		r.disk.logger.Warn("some digests were not compared", "error", err)
 	}

@@ -56,7 +56,7 @@ func (p *digestPass) compareNextPage(ctx context.Context, r *round) error {
 
 // compareDeferredPages stops after two exchange timeouts, of which an unreachable shard takes one.
 func (p *digestPass) compareDeferredPages(ctx context.Context, r *round) error {
-	// The next round's questions about unconfirmed fragments wait for this one.
+	// The next round's queries about unconfirmed fragments wait for this one.
 	deadline := time.Now().Add(2 * max(getRoundInterval(r.settings), minExchangeTimeout))
 	hasDeferred := map[uint32]bool{}
 	for _, page := range p.deferredPages {

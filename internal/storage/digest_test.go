@@ -171,7 +171,7 @@ func TestDeferringShardReceivesOneDigestPerRound(t *testing.T) {
 	})
 }
 
-// The next round's questions about unconfirmed fragments wait for the comparisons.
+// The next round's queries about unconfirmed fragments wait for the comparisons.
 func TestBacklogOfDigestsDoesNotDelayNextRound(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		f := newDigestFixture(c, 1)
@@ -199,8 +199,8 @@ func TestRecentPassOmitsLaterWrites(t *testing.T) {
 		later := n.write(1, 0, 1)
 		c.setVerdict(protocol.Verdict_VERDICT_KEEP, later)
 		time.Sleep(maxRoundInterval)
-		var questionCount int
-		c.inspect(func() { questionCount = c.questionCounts[later.id] })
-		require.Zero(t, questionCount, "the pass must omit a fragment that was issued after its first round")
+		var queryCount int
+		c.inspect(func() { queryCount = c.queryCounts[later.id] })
+		require.Zero(t, queryCount, "the pass must omit a fragment that was issued after its first round")
 	})
 }

@@ -48,7 +48,7 @@ type testCluster struct {
 	verdicts   map[protocol.AttemptID]protocol.Verdict
 	// verdictOnAbort is what an abort leaves: DEAD, KEEP if a commit wins, or PENDING if the shard ignores it.
 	verdictOnAbort protocol.Verdict
-	questionCounts map[protocol.FragmentID]int
+	queryCounts    map[protocol.FragmentID]int
 	requestCount   int
 	reportedIDs    []protocol.FragmentID
 	digestRequests []*protocol.CompareDigestsRequest
@@ -61,7 +61,8 @@ func runWithCluster(t *testing.T, test func(t *testing.T, c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
 			t: t, network: simnet.New(), clusterMap: newTestMap(), mapChanged: make(chan struct{}), verdictOnAbort: protocol.Verdict_VERDICT_DEAD,
-			verdicts: map[protocol.AttemptID]protocol.Verdict{}, questionCounts: map[protocol.FragmentID]int{}, diskReports: map[uint32]*protocol.DiskReport{},
+			verdicts: map[protocol.AttemptID]protocol.Verdict{}, queryCounts: map[protocol.FragmentID]int{},
+			diskReports: map[uint32]*protocol.DiskReport{},
 		}
 		for _, address := range metadataAddresses {
 			c.startMetadataServer(address)
@@ -149,7 +150,7 @@ func (c *testCluster) startMetadataServer(address string) {
 		c.requestCount++
 		response := &protocol.GetVerdictsResponse{}
 		for _, id := range ids {
-			c.questionCounts[id]++
+			c.queryCounts[id]++
 			verdict := c.verdicts[id.AttemptID()]
 			if request.DiskId == c.emptyDiskID {
 				verdict = protocol.Verdict_VERDICT_DEAD

@@ -1,5 +1,3 @@
-// Package storage is the storage server: it serves the fragments of several
-// disks, collects those that no object references, and scrubs the rest.
 package storage
 
 import (

@@ -33,10 +33,13 @@ type verdictQuery struct {
 	unanswered map[uint32][]protocol.FragmentID
 }
 
-// fetchVerdicts asks about fragments of a disk, in one batch per metadata
+// fetchVerdicts requests the verdicts of fragments of a disk, in one batch per metadata
 // server. It passes each answer to deliver once, concurrently and as soon as it
 // arrives, and returns an error if any is missing. The router must have a map.
-func fetchVerdicts(ctx context.Context, router *routing.Router, diskID uint32, storeID uint64, ids []protocol.FragmentID, deliver func([]answer)) error {
+func fetchVerdicts(
+	ctx context.Context, router *routing.Router, diskID uint32, storeID uint64, ids []protocol.FragmentID,
+	deliver func([]answer),
+) error {
 	if len(ids) == 0 {
 		return nil
 	}
@@ -44,7 +47,7 @@ func fetchVerdicts(ctx context.Context, router *routing.Router, diskID uint32, s
 	query.unanswered = groupByShard(ids, query.shardCount)
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
-	return router.CallShards(ctx, slices.Sorted(maps.Keys(query.unanswered)), query.askServer)
+	return router.CallShards(ctx, slices.Sorted(maps.Keys(query.unanswered)), query.fetchFromServer)
 }
 
 func groupByShard(ids []protocol.FragmentID, shardCount uint32) map[uint32][]protocol.FragmentID {
@@ -56,8 +59,10 @@ func groupByShard(ids []protocol.FragmentID, shardCount uint32) map[uint32][]pro
 	return groups
 }
 
-// askServer asks until each of shardIDs has been answered or redirected.
-func (q *verdictQuery) askServer(ctx context.Context, address string, shardIDs []uint32) ([]*protocol.Redirect, error) {
+// fetchFromServer sends requests until each of shardIDs has been answered or redirected.
+func (q *verdictQuery) fetchFromServer(
+	ctx context.Context, address string, shardIDs []uint32,
+) ([]*protocol.Redirect, error) {
 	var redirects []*protocol.Redirect
 	isRedirected := map[uint32]bool{}
 	for {

@@ -37,12 +37,12 @@ func (x *index) findSparseSegment() (segmentID uint32, changedAt time.Time, isFo
 	return segmentID, changedAt, isFound
 }
 
-// isCopyCheaper reports whether moving a segment's survivors costs less than punching garbageCount dead copies.
-func (x *index) isCopyCheaper(segmentID uint32, garbageCount int) bool {
+// isCopyCheaper reports whether moving a segment's live fragments costs less than punching deadCopyCount holes.
+func (x *index) isCopyCheaper(segmentID uint32, deadCopyCount int) bool {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	usage := x.segments[segmentID]
-	holeCount := min(uint64(garbageCount), usage.fragmentCount+1)
+	holeCount := min(uint64(deadCopyCount), usage.fragmentCount+1)
 	return x.isSealedLocked(segmentID) && usage.storedBytes < holeCount*holeCostBytes &&
 		int64(usage.storedBytes)*maxCopyRatio < getOffset(usage.endPage)
 }
@@ -100,7 +100,7 @@ func (m *maintainer) moveFragments(segmentID uint32, write func([]writeRequest))
 		for range window {
 			previous := <-moved
 			if previous.isValid() {
-				m.addGarbage(previous, notLogged)
+				m.addDeadSpace(previous, notLogged)
 			}
 		}
 	}

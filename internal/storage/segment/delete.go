@@ -12,7 +12,7 @@ import (
 const maxUnwrittenBytes = 8 << 20
 
 // Delete durably deletes fragments, ignoring the absent ones. Their space
-// returns to the file system about a second later, or within maxGarbageAge if punching is slow.
+// returns to the file system about a second later, or within maxDeadSpaceAge if punching is slow.
 func (s *Store) Delete(ids []protocol.FragmentID) error { return s.submit(task{ids: ids}) }
 
 func (m *maintainer) deleteFragments(ids []protocol.FragmentID) error {
@@ -44,7 +44,7 @@ func (m *maintainer) deleteFragments(ids []protocol.FragmentID) error {
 	m.applyDeletes(changes, logNumber)
 	if filesystem.IsFull(err) {
 		// The fragments are dead, so punching them before their tombstones are durable loses nothing.
-		if err = m.reclaimNow(func(*garbage) bool { return true }); err == nil {
+		if err = m.reclaimNow(func(*deadSpace) bool { return true }); err == nil {
 			err = m.log.flush()
 		}
 	}
@@ -78,7 +78,7 @@ func (m *maintainer) applyDeletes(changes []change, logNumber uint32) {
 	m.deleteCount += uint64(len(changes))
 	for _, c := range changes {
 		size := uint64(c.previous.size)
-		m.addGarbage(c.previous.location, logNumber).deletedBytes += size
+		m.addDeadSpace(c.previous.location, logNumber).deletedBytes += size
 		m.store.deletedBytes.Add(size)
 		m.store.index.retainSpace(c.previous.segmentID, size)
 	}

@@ -25,7 +25,7 @@
 //     a hole repeats its lookup (index.removalCount).
 //   - Each committer owns one open segment, and appends a batch of queued writes with one write and one sync.
 //     Committers add index entries, and replace those of the fragments that the maintainer is moving.
-//   - The maintainer owns the delete log and the garbage lists. It runs deletes, confirmations, hole punching and
+//   - The maintainer owns the delete log and the dead space lists. It runs deletes, confirmations, hole punching and
 //     compaction, and begins checkpoints. It alone decides changes to existing entries, so nothing changes an entry
 //     between its lookup and its update.
 //   - The checkpoint goroutine, at most one at a time, owns the frozen changes, the database's writes and its

@@ -15,9 +15,9 @@ const (
 	// Deletes wait for hardDiskDeleteDelay to share a sync, unless there are minPromptDeleteCount of them.
 	hardDiskDeleteDelay  = 2 * time.Second
 	minPromptDeleteCount = 1024
-	// Garbage of this age is reclaimed beyond the share of background time, so that a disk that is saturated by
+	// Dead space of this age is reclaimed beyond the share of background time, so that a disk that is saturated by
 	// reads still returns the space of aborted writes within 15 minutes.
-	overdueGarbageAge = 4 * time.Minute
+	overdueDeadSpaceAge = 4 * time.Minute
 )
 
 func (s *Store) isHardDisk() bool { return s.options.Background != nil }
@@ -26,10 +26,10 @@ func (s *Store) isHardDisk() bool { return s.options.Background != nil }
 func (s *Store) IsSyncing() bool { return s.activeSyncCount.Load() > 0 }
 
 // runInBackground runs and charges a step of the maintainer. If the disk's share of background time is
-// used up and no garbage is overdue, it sets the step's timer instead.
+// used up and no dead space is overdue, it sets the step's timer instead.
 func (m *maintainer) runInBackground(timer *<-chan time.Time, step func() error) {
 	limiter := m.store.options.Background
-	if limiter.IsExhausted() && (m.store.GetGarbageAge() < overdueGarbageAge) {
+	if limiter.IsExhausted() && (m.store.GetDeadSpaceAge() < overdueDeadSpaceAge) {
 		*timer = time.After(reclaimDelay)
 		return
 	}

@@ -63,7 +63,7 @@ func TestHardDiskBatchesDeletesAndHoles(t *testing.T) {
 			time.Sleep(350 * time.Millisecond)
 		}
 		deletes.Wait()
-		time.Sleep(maxGarbageAge + 2*reclaimDelay)
+		time.Sleep(maxDeadSpaceAge + 2*reclaimDelay)
 		require.EqualValues(t, 12*32<<10, store.GetStats().ReclaimedBytes)
 		require.EqualValues(t, 2, logWriteCount.Load())
 		require.EqualValues(t, 1, punchCount.Load())
@@ -90,14 +90,14 @@ func TestHardDiskPunchesWithinItsShareOfTime(t *testing.T) {
 			return nil
 		})
 		require.NoError(t, store.Delete(listIDs(deleted...)))
-		time.Sleep(maxGarbageAge + 80*time.Second)
+		time.Sleep(maxDeadSpaceAge + 80*time.Second)
 		require.InDelta(t, 20, punchCount.Load(), 3)
 		time.Sleep(100 * time.Second)
 		require.Zero(t, store.GetStats().UnreclaimedBytes)
 	})
 }
 
-func TestSaturatedHardDiskReclaimsOverdueGarbage(t *testing.T) {
+func TestSaturatedHardDiskReclaimsOverdueDeadSpace(t *testing.T) {
 	runWithHardDisk(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
 		var deleted []Fragment
 		for pair := range slices.Chunk(newFragments(80, 128<<10), 2) {
@@ -112,10 +112,10 @@ func TestSaturatedHardDiskReclaimsOverdueGarbage(t *testing.T) {
 		})
 		require.NoError(t, store.Delete(listIDs(deleted...)))
 		time.Sleep(3 * time.Minute)
-		require.Equal(t, 3*time.Minute, store.GetGarbageAge())
+		require.Equal(t, 3*time.Minute, store.GetDeadSpaceAge())
 		// With the default stage_timeout, the write is then 14 minutes old.
 		time.Sleep(6 * time.Minute)
 		require.Zero(t, store.GetStats().UnreclaimedBytes)
-		require.Zero(t, store.GetGarbageAge())
+		require.Zero(t, store.GetDeadSpaceAge())
 	})
 }

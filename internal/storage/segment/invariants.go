@@ -51,10 +51,11 @@ func (c *committer) assertAppendOnly() {
 		"a commit at position %x overwrites fragments that end at page %d", c.position, endPage)
 }
 
-// assertHolesAreDead checks that no hole covers a live record of the garbage's groups, or its header (invariant 4).
-func (s *Store) assertHolesAreDead(garbage []location, holes []pageRange) {
+// assertHolesAreDead checks that no hole covers a live record in the groups of deadCopies, or its header
+// (invariant 4).
+func (s *Store) assertHolesAreDead(deadCopies []location, holes []pageRange) {
 	isSameGroup := func(a, b location) bool { return a.headerPage == b.headerPage }
-	for _, dead := range slices.CompactFunc(slices.Clone(garbage), isSameGroup) {
+	for _, dead := range slices.CompactFunc(slices.Clone(deadCopies), isSameGroup) {
 		// A read error leaves nothing to check.
 		_ = s.scanGroups(newPosition(dead.segmentID, dead.headerPage), dead.headerPage+1, func(g group) (bool, error) {
 			live, err := s.findLiveRecords(g, len(g.records))
@@ -74,9 +75,9 @@ func (s *Store) assertHolesAreDead(garbage []location, holes []pageRange) {
 func (m *maintainer) assertLogsAreObsolete(logNumbers []uint32) {
 	invariants.Assert(len(m.punchedSegments) == 0 && !m.hasUnsyncedUnlinks,
 		"a checkpoint begins with unsynced unlinks, or holes in segments %v", m.punchedSegments)
-	for segmentID, pending := range m.garbage {
+	for segmentID, pending := range m.deadSpace {
 		invariants.Assert(pending.logNumber != notLogged && !slices.Contains(logNumbers, pending.logNumber),
-			"the garbage of segment %d needs delete log %d, but logs %v are removed",
+			"the dead space of segment %d needs delete log %d, but logs %v are removed",
 			segmentID, pending.logNumber, logNumbers)
 	}
 }

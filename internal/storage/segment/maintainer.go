@@ -36,8 +36,8 @@ func (s *Store) submit(request task) error {
 type maintainer struct {
 	store *Store
 	log   deleteLog
-	// garbage is indexed by segment ID.
-	garbage map[uint32]*garbage
+	// deadSpace is indexed by segment ID.
+	deadSpace map[uint32]*deadSpace
 	// punchDebtEnd is when the time spent on reclamation will be back within its duty limit.
 	punchDebtEnd time.Time
 	// punchedSegments have holes that may not be durable.
@@ -61,7 +61,7 @@ type maintainer struct {
 
 func newMaintainer(store *Store) *maintainer {
 	return &maintainer{
-		store: store, log: deleteLog{store: store}, garbage: map[uint32]*garbage{},
+		store: store, log: deleteLog{store: store}, deadSpace: map[uint32]*deadSpace{},
 		punchedSegments: map[uint32]struct{}{}, rewriteFailedAt: map[uint32]time.Time{},
 	}
 }
@@ -79,7 +79,7 @@ func (m *maintainer) run(committerDone <-chan struct{}) {
 			m.runQueuedDeletes()
 		case <-s.index.changed:
 		case <-m.reclaimTimer:
-			m.runInBackground(&m.reclaimTimer, m.reclaimDueGarbage)
+			m.runInBackground(&m.reclaimTimer, m.reclaimDueDeadSpace)
 		case <-m.checkpointTimer:
 			m.checkpointTimer = nil
 			m.startCheckpoint()
@@ -111,7 +111,7 @@ func (m *maintainer) scheduleWork() {
 	if (hasChanges || len(m.log.numbers) > 0) && m.checkpointTimer == nil {
 		m.checkpointTimer = time.After(checkpointDelay)
 	}
-	if len(m.garbage) > 0 && m.reclaimTimer == nil {
+	if len(m.deadSpace) > 0 && m.reclaimTimer == nil {
 		m.reclaimTimer = time.After(reclaimDelay)
 	}
 	if len(s.index.state.Retained) > 0 && m.rewriteTimer == nil {
@@ -183,17 +183,17 @@ func (m *maintainer) startCheckpoint() {
 }
 
 // prepareCheckpoint freezes the index and returns the function that saves it.
-// It replaces the delete logs whose garbage has been durably reclaimed.
+// It replaces the delete logs whose dead space has been durably reclaimed.
 func (m *maintainer) prepareCheckpoint() (write func() error, err error) {
 	s := m.store
-	if err := m.reclaimNow(func(pending *garbage) bool { return pending.logNumber == notLogged }); err != nil {
+	if err := m.reclaimNow(func(pending *deadSpace) bool { return pending.logNumber == notLogged }); err != nil {
 		return nil, err
 	}
 	if err := m.syncReclamation(); err != nil {
 		return nil, err
 	}
 	firstKeptLogNumber := m.log.lastNumber + 1
-	for _, pending := range m.garbage {
+	for _, pending := range m.deadSpace {
 		firstKeptLogNumber = min(firstKeptLogNumber, pending.logNumber)
 	}
 	frozen, logNumbers := s.committers.beginCheckpoint(), m.log.rotate(firstKeptLogNumber)

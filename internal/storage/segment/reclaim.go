@@ -21,20 +21,20 @@ func countPrefix(locations []location, isMatch func(location) bool) int {
 	return len(locations)
 }
 
-// reclaimSegment returns the space of a segment's garbage to the file system. It can be repeated, also after a crash.
+// reclaimSegment returns a segment's dead space to the file system. It can be repeated, also after a crash.
 func (m *maintainer) reclaimSegment(segmentID uint32) error {
-	s, pending := m.store, cmp.Or(m.garbage[segmentID], &garbage{})
+	s, pending := m.store, cmp.Or(m.deadSpace[segmentID], &deadSpace{})
 	if err := m.unlinkOrPunch(segmentID, pending.locations); err != nil {
 		return err
 	}
 	if !s.index.state.RetainsHoles {
 		s.reclaimedBytes.Add(pending.deletedBytes)
 	}
-	m.removeGarbage(segmentID)
+	m.removeDeadSpace(segmentID)
 	return nil
 }
 
-func (m *maintainer) unlinkOrPunch(segmentID uint32, garbage []location) error {
+func (m *maintainer) unlinkOrPunch(segmentID uint32, deadCopies []location) error {
 	s := m.store
 	if (s.Err() != nil) || s.options.IsReadOnly {
 		return s.Err()
@@ -50,19 +50,19 @@ func (m *maintainer) unlinkOrPunch(segmentID uint32, garbage []location) error {
 		}
 		return err
 	}
-	slices.SortFunc(garbage, func(a, b location) int { return cmp.Compare(a.dataPage, b.dataPage) })
-	holes, err := m.planHoles(garbage)
+	slices.SortFunc(deadCopies, func(a, b location) int { return cmp.Compare(a.dataPage, b.dataPage) })
+	holes, err := m.planHoles(deadCopies)
 	if err != nil {
 		return ignoreNotExist(err)
 	}
 	if invariants.Enabled {
-		s.assertHolesAreDead(garbage, holes)
+		s.assertHolesAreDead(deadCopies, holes)
 	}
 	return m.punchHoles(segmentID, holes)
 }
 
-// planHoles returns the coalesced pages of sorted garbage, with the header of each group that has no live record.
-func (m *maintainer) planHoles(garbage []location) ([]pageRange, error) {
+// planHoles returns the coalesced pages of sorted deadCopies, with the header of each group without a live record.
+func (m *maintainer) planHoles(deadCopies []location) ([]pageRange, error) {
 	var holes []pageRange
 	addHole := func(start, end uint32) {
 		if last := len(holes) - 1; last >= 0 && start <= holes[last].end {
@@ -71,9 +71,9 @@ func (m *maintainer) planHoles(garbage []location) ([]pageRange, error) {
 			holes = append(holes, pageRange{start, end})
 		}
 	}
-	for len(garbage) > 0 {
-		first := garbage[0]
-		count := countPrefix(garbage, func(l location) bool { return l.headerPage == first.headerPage })
+	for len(deadCopies) > 0 {
+		first := deadCopies[0]
+		count := countPrefix(deadCopies, func(l location) bool { return l.headerPage == first.headerPage })
 		var err error
 		// Reading a header costs a hard disk a seek, so there a header that outlives its first record stays.
 		if !m.store.isHardDisk() || first.dataPage == first.headerPage+1 {
@@ -90,10 +90,10 @@ func (m *maintainer) planHoles(garbage []location) ([]pageRange, error) {
 		if errors.Is(err, fs.ErrNotExist) || isOutOfDescriptors(err) {
 			return nil, err
 		}
-		for _, l := range garbage[:count] {
+		for _, l := range deadCopies[:count] {
 			addHole(l.dataPage, l.getEndPage())
 		}
-		garbage = garbage[count:]
+		deadCopies = deadCopies[count:]
 	}
 	return holes, m.store.Err()
 }

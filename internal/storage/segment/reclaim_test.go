@@ -36,7 +36,7 @@ func TestDeleteReturnsAllSpace(t *testing.T) {
 	})
 }
 
-func TestSlowPunchingDefersSmallGarbage(t *testing.T) {
+func TestSlowPunchingDefersSmallDeadSpace(t *testing.T) {
 	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
 		// Eight fragments fill a segment.
 		fragments := newFragments(33, 28<<10)
@@ -61,14 +61,14 @@ func TestSlowPunchingDefersSmallGarbage(t *testing.T) {
 		synctest.Wait()
 		require.EqualValues(t, 1, store.index.checkpointCount)
 
-		// The checkpoint kept the delete log, so a crash forgets none of the deferred garbage.
+		// The checkpoint kept the delete log, so a crash forgets none of the deferred dead space.
 		crashed := memory.CrashClone()
 		recovered := openTestStore(t, crashed)
 		defer recovered.Close()
 		time.Sleep(2 * reclaimDelay)
 		require.Equal(t, countLiveBytes(t, recovered), getSegmentBytes(crashed))
 
-		time.Sleep(maxGarbageAge - 15*reclaimDelay)
+		time.Sleep(maxDeadSpaceAge - 15*reclaimDelay)
 		require.EqualValues(t, 2, punchCount.Load())
 		require.Equal(t, countLiveBytes(t, store), getSegmentBytes(memory))
 		requirePresence(t, store, true, fragments[20])

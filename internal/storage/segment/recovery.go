@@ -79,12 +79,12 @@ func (m *maintainer) checkSegmentIsEmpty(segmentID uint32) error {
 	if err != nil {
 		return err
 	}
-	isGarbage := map[location]bool{}
-	for _, dead := range cmp.Or(m.garbage[segmentID], &garbage{}).locations {
-		isGarbage[dead] = true
+	isDead := map[location]bool{}
+	for _, dead := range cmp.Or(m.deadSpace[segmentID], &deadSpace{}).locations {
+		isDead[dead] = true
 	}
 	for _, r := range contents.records {
-		if isGarbage[r.location] {
+		if isDead[r.location] {
 			continue
 		}
 		r.check = max(r.check, checkForHole)
@@ -164,7 +164,7 @@ func (m *maintainer) replayDeletes() (lastSegmentID uint32, err error) {
 				if current.isPresent() && current.getPosition() < t.getPosition() {
 					m.applyDeletes(deleted, notLogged)
 				}
-				m.addGarbage(t.location, number)
+				m.addDeadSpace(t.location, number)
 			}
 			lastSegmentID = max(lastSegmentID, t.segmentID)
 		}

@@ -102,7 +102,7 @@ func (m *maintainer) replayRecord(r record) error {
 		return err
 	}
 	if previous.isPresent() {
-		m.addGarbage(previous.location, notLogged)
+		m.addDeadSpace(previous.location, notLogged)
 	}
 	// A second copy may be a write that followed the delete of the first, so it is unconfirmed too.
 	x.apply([]change{{id: r.id, previous: previous, next: r.entry, isNew: true}}, 0)

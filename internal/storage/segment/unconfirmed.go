@@ -61,10 +61,10 @@ func (s *Store) ScanUnconfirmed(cursor []byte, limit int) (fragments []Unconfirm
 }
 
 // Confirm removes fragments from the unconfirmed ones. A crash before the next checkpoint undoes it.
-// askedAt precedes the request for their verdicts. A fragment that was written since then stays unconfirmed: it may
+// requestedAt precedes the request for their verdicts. A fragment that was written since then stays unconfirmed: it may
 // be a duplicate write that followed the delete of the judged copy, and no shard repeats that delete.
-func (s *Store) Confirm(ids []protocol.FragmentID, askedAt Uptime) error {
-	return s.updateFragments(ids, func(id protocol.FragmentID) error { return s.index.confirmFragment(id, askedAt) })
+func (s *Store) Confirm(ids []protocol.FragmentID, requestedAt Uptime) error {
+	return s.updateFragments(ids, func(id protocol.FragmentID) error { return s.index.confirmFragment(id, requestedAt) })
 }
 
 // updateFragments runs update on the maintainer, so that no delete comes between its check and its change.
@@ -104,9 +104,9 @@ func (x *index) isUnconfirmedBacklogFull() bool {
 	return x.recentUnconfirmed.countChanges() >= maxRecentEntryCount
 }
 
-func (x *index) confirmFragment(id protocol.FragmentID, askedAt Uptime) error {
+func (x *index) confirmFragment(id protocol.FragmentID, requestedAt Uptime) error {
 	since, err := x.getUnconfirmedSince(id)
-	if (err != nil) || !since.isPresent() || (since >= askedAt) {
+	if (err != nil) || !since.isPresent() || (since >= requestedAt) {
 		return err
 	}
 	x.mutex.Lock()

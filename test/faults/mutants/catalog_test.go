@@ -177,7 +177,7 @@ var mutants = []mutant{
 				shardID := r.getShardID(fragment.ID)
 				counts[shardID]++
 				if counts[shardID] > (1<<20)/r.settings.ShardCount {
-					r.hasOpenQuestion[shardID] = true
+					r.needsRetry[shardID] = true
 					continue
 				}`},
 			{"internal/storage/collector.go", "summary.fragmentCount += uint64(len(page))", `
