@@ -55,7 +55,7 @@ func (c *Client) signURL(t target, options PresignOptions) (string, error) {
 	}
 	endpoint := cmp.Or(options.Endpoint, findGatewayURL(c.router.View()))
 	if endpoint == "" {
-		return "", fmt.Errorf("%w: no live gateway has registered its URL; start one, or name an endpoint",
+		return "", fmt.Errorf("%w: no live gateway has registered its URL; start or restart one, or name an endpoint",
 			ErrUnavailable)
 	}
 	location, err := config.ParseEndpoint(endpoint)

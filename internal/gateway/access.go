@@ -14,7 +14,12 @@ import (
 // authenticate verifies the request's signature, and sets authorization and chunkSigner.
 func (c *call) authenticate() error {
 	var err error
-	if c.authorization, err = sigv4.Parse(c.request, c.query); err != nil {
+	if c.isFormUpload() {
+		c.authorization, err = c.parseForm()
+	} else {
+		c.authorization, err = sigv4.Parse(c.request, c.query)
+	}
+	if err != nil {
 		return err
 	}
 	c.authorization.HostBucket = c.getHostBucket()
@@ -27,6 +32,9 @@ func (c *call) authenticate() error {
 	}
 	if c.chunkSigner, err = c.verifier.Verify(c.request, c.query, c.authorization, key.Secret, c.WallClock()); err != nil {
 		return err
+	}
+	if c.form != nil {
+		return c.acceptForm()
 	}
 	return c.restoreHeaders()
 }

@@ -40,6 +40,7 @@ func TestAcceptsInputThatAsksForNothing(t *testing.T) {
 	})
 }
 
+// DuckDB signs for the empty region unless it is given one.
 func TestAcceptsAnyRegion(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		for _, region := range []string{"", "auto", "eu-west-2", "us-east-1"} {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/gateway"
 	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
 )
@@ -67,7 +66,7 @@ func (f *fixture) startPipeGateway() (handler http.Handler, dial func() *rawConn
 	nodeConfig := f.cluster.GetNode("gateway-1").Config.GetClientConfig()
 	nodeConfig.Dial = f.cluster.Network.Host("gateway-1").Dial
 	logger := slog.New(slog.DiscardHandler)
-	router, err := config.Client(nodeConfig).NewRouter(logger)
+	router, err := nodeConfig.NewRouter(logger)
 	require.NoError(f, err)
 	handler = gateway.NewHandler(gateway.Options{Client: f.store, Router: router})
 	server := gateway.NewServer(handler, nil, nil, logger)

@@ -101,8 +101,8 @@ func (c *call) checkPreflight() error {
 		return err
 	}
 	header := c.request.Header
-	if (header.Get("Origin") == "") || (header.Get(requestMethodHeader) == "") || (c.request.ContentLength != 0) {
-		return apierror.InvalidRequest.Errorf("OPTIONS needs Origin and %s, and no body", requestMethodHeader)
+	if (header.Get(requestMethodHeader) == "") || (c.request.ContentLength != 0) {
+		return apierror.InvalidRequest.Errorf("a preflight request needs %s, and no body", requestMethodHeader)
 	}
 	if c.response.Header()["Access-Control-Allow-Origin"] == nil {
 		return apierror.AccessForbidden.Errorf("no CORS rule of the bucket allows this origin, method and headers")

@@ -102,6 +102,8 @@ type call struct {
 
 	authorization *sigv4.Authorization
 	chunkSigner   sigv4.ChunkSigner
+	// form is set only in PostObject.
+	form *uploadForm
 
 	reservations []connlimit.Reservation[flow]
 	// hasBodyTimedOut tells a timeout from a disconnect: net/http cancels ctx after either.
@@ -185,7 +187,7 @@ func countHeaderLines(header http.Header) (lineCount int) {
 }
 
 func (c *call) serve() error {
-	if c.request.Method == http.MethodOptions {
+	if (c.request.Method == http.MethodOptions) && (c.request.Header["Origin"] != nil) {
 		return c.answerPreflight()
 	}
 	if err := c.admitRequest(); err != nil {

@@ -82,6 +82,8 @@ var objectOperations = []operation{
 		nil, slices.Concat(attributeHeaders, []string{"X-Amz-Checksum-Type"})},
 	{"CompleteMultipartUpload", http.MethodPost, objectResource, "uploadId", false, clustermap.Write, (*call).completeUpload,
 		nil, slices.Concat(writeHeaders, []string{"X-Amz-Checksum-Type", "X-Amz-Mp-Object-Size"})},
+	{"PostObject", http.MethodPost, objectResource, "", false, clustermap.Write, (*call).postObject,
+		nil, attributeHeaders},
 }
 
 var bucketOperations = []operation{

@@ -12,6 +12,7 @@ from contextlib import contextmanager
 from typing import Any
 
 import boto3
+import urllib3
 from botocore.config import Config
 from botocore.exceptions import ClientError
 
@@ -115,6 +116,14 @@ class Boto3Test(unittest.TestCase):
             urllib.request.urlopen(request).close()
             with urllib.request.urlopen(client.generate_presigned_url("get_object", target)) as response:
                 self.assertEqual(response.read(), parameter.encode())
+
+    def test_presigned_forms(self) -> None:
+        for client in (self.client, create_client(signature_version="s3v4")):
+            content = os.urandom(100)
+            form = client.generate_presigned_post(BUCKET, "inbox/${filename}")
+            response = urllib3.request("POST", form["url"], fields=form["fields"] | {"file": ("a.csv", content)})
+            self.assertEqual(response.status, 204, response.data)
+            self.assertEqual(read_object(client, "inbox/a.csv"), content)
 
     def test_lists_and_deletes_opaque_keys(self) -> None:
         keys = sorted(f"keys/{name}" for name in ("a", "a/", "a//b", "a/../b", "a+b c", "%41", "<&>"))

@@ -1,4 +1,4 @@
-"""Exercises pyarrow, which uses the AWS C++ SDK. Usage: check_pyarrow.py BUCKET ENDPOINT_URL"""
+"""Exercises pyarrow, which uses the AWS C++ SDK. Usage: check_pyarrow.py BUCKET WRITE_ONCE_BUCKET ENDPOINT_URL"""
 
 import multiprocessing
 import os
@@ -7,9 +7,9 @@ import unittest
 from collections.abc import Callable
 from typing import Any
 
-from pyarrow import fs
+from pyarrow import dataset, fs, table
 
-BUCKET, ENDPOINT_URL = sys.argv[1:]
+BUCKET, WRITE_ONCE_BUCKET, ENDPOINT_URL = sys.argv[1:]
 
 
 def create_store() -> Any:
@@ -62,6 +62,21 @@ class ForkTest(unittest.TestCase):
         self.run_forked(delete_file, self.path)
         self.run_forked(write_file, self.path, b"child")
         self.assertEqual(read_file(self.path), b"child")
+
+
+class DatasetTest(unittest.TestCase):
+    def test_repeats_directory_markers_in_write_once_bucket(self) -> None:
+        store = create_store()
+        path = f"{WRITE_ONCE_BUCKET}/depths"
+        rows = table({"lane": [1, 2], "depth": [30, 40]})
+        options = {"filesystem": store, "format": "parquet"}
+        for run in ("a", "b"):
+            appending = {"basename_template": run + "{i}", "existing_data_behavior": "overwrite_or_ignore"}
+            dataset.write_dataset(rows, path, partitioning=["lane"], **appending, **options)
+        self.assertEqual(dataset.dataset(path, **options).count_rows(), 4)
+        store.delete_dir(path)
+        dataset.write_dataset(rows, path, partitioning=["lane"], **options)
+        self.assertEqual(dataset.dataset(path, **options).count_rows(), 2)
 
 
 if __name__ == "__main__":

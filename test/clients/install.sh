@@ -24,7 +24,7 @@ create_environment() {
 create_environment clients awscli=2.36.47 rclone=1.73.3 s5cmd=2.3.0 minio-client=2025.08.13
 create_environment boto3 boto3=1.43.107 ruff=0.16.9 mypy=2.3.0
 create_environment s3fs s3fs=2026.9.0
-create_environment pyarrow pyarrow-core=25.0.0
+create_environment pyarrow pyarrow=25.0.0
 
 command -v npm >/dev/null || fail "npm is not on PATH; it is needed to install the JavaScript SDK and igv.js"
 npm install --prefix "$tools_directory/js" --silent --no-audit --no-fund --ignore-scripts --save-exact \

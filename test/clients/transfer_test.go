@@ -110,10 +110,15 @@ func testS5cmd(f *fixture) {
 	f.requireStored("", nil)
 }
 
+func (f *fixture) newMinIOClient() tool {
+	f.environment = append(f.environment, fmt.Sprintf("MC_HOST_store=%s://%s:%s@%s",
+		f.scheme, f.cluster.AccessKey, f.cluster.SecretKey, f.cluster.S3Endpoints[0]))
+	return f.newTool(f.findTool("clients/bin/mc"), "--quiet")
+}
+
 // testMinIOClient covers signed chunks, which mc sends without TLS, with and without a signed trailer.
 func testMinIOClient(f *fixture) {
-	f.environment = append(f.environment, fmt.Sprintf("MC_HOST_store=%s://%s:%s@%s", f.scheme, f.cluster.AccessKey, f.cluster.SecretKey, f.cluster.S3Endpoints[0]))
-	mc := f.newTool(f.findTool("clients/bin/mc"), "--quiet")
+	mc := f.newMinIOClient()
 	run := f.writeRun()
 	mc.run("cp", "--recursive", "run/", "store/"+f.bucket+"/run/")
 	f.requireStored("run/", run)
@@ -147,7 +152,15 @@ func testS3FS(f *fixture) {
 	f.requireStored("", files{"log.txt": []byte("first\nsecond\n")})
 }
 
-func testPyArrow(f *fixture) { f.runPython("pyarrow", "check_pyarrow.py", f.bucket, f.endpoint) }
+func (f *fixture) createWriteOnceBucket() string {
+	name := f.bucket + "-once"
+	require.NoError(f, f.store.CreateBucket(f.Context(), name, client.BucketOptions{IsWriteOnce: true}))
+	return name
+}
+
+func testPyArrow(f *fixture) {
+	f.runPython("pyarrow", "check_pyarrow.py", f.bucket, f.createWriteOnceBucket(), f.endpoint)
+}
 
 func testAWSCRT(f *fixture) {
 	f.writeFile(".aws/config", []byte("[default]\ns3 =\n  preferred_transfer_client = crt\n"))

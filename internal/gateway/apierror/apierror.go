@@ -33,6 +33,7 @@ var (
 	InvalidDigest                     = Code{"InvalidDigest", http.StatusBadRequest}
 	InvalidPart                       = Code{"InvalidPart", http.StatusBadRequest}
 	InvalidPartOrder                  = Code{"InvalidPartOrder", http.StatusBadRequest}
+	InvalidPolicyDocument             = Code{"InvalidPolicyDocument", http.StatusBadRequest}
 	InvalidRange                      = Code{"InvalidRange", http.StatusRequestedRangeNotSatisfiable}
 	InvalidRequest                    = Code{"InvalidRequest", http.StatusBadRequest}
 	InvalidTag                        = Code{"InvalidTag", http.StatusBadRequest}

@@ -22,6 +22,8 @@ type Authorization struct {
 	HostBucket string
 
 	isVersion2 bool
+	// encodedPolicy is set in a form, whose signature covers nothing else.
+	encodedPolicy string
 	// expiresAt is set if IsPresigned is.
 	expiresAt     time.Time
 	scope         string
@@ -33,7 +35,10 @@ type Authorization struct {
 // maxSignedHeaders bounds the work that an unauthenticated request can cause.
 const maxSignedHeaders = 256
 
-var errMissingDate = apierror.AccessDenied.Errorf("the request needs a valid X-Amz-Date or Date header")
+var (
+	errUnsigned    = apierror.AccessDenied.Errorf("the request is not signed, and anonymous access is not supported")
+	errMissingDate = apierror.AccessDenied.Errorf("the request needs a valid X-Amz-Date or Date header")
+)
 
 // Parse extracts the signature from a request's Authorization header or from its parsed query.
 func Parse(request *http.Request, query url.Values) (*Authorization, error) {
@@ -50,7 +55,7 @@ func Parse(request *http.Request, query url.Values) (*Authorization, error) {
 	case query.Has("AWSAccessKeyId"):
 		return parseVersion2Query(request, query)
 	}
-	return nil, apierror.AccessDenied.Errorf("the request is not signed, and anonymous access is not supported")
+	return nil, errUnsigned
 }
 
 func parseHeader(request *http.Request, header string) (*Authorization, error) {
@@ -117,8 +122,8 @@ func parseQuery(request *http.Request, query url.Values) (*Authorization, error)
 	return authorization, err
 }
 
-// parseFields checks the fields that both forms share. malformed is the code of its errors.
-func (a *Authorization) parseFields(credential string, malformed apierror.Code) error {
+// parseCredential sets SignedAt, AccessKey and scope. malformed is the code of its errors.
+func (a *Authorization) parseCredential(credential string, malformed apierror.Code) error {
 	var err error
 	if a.SignedAt, err = time.Parse(timestampLayout, a.timestamp); err != nil {
 		return malformed.Errorf("X-Amz-Date must have the form YYYYMMDDTHHMMSSZ")
@@ -129,6 +134,14 @@ func (a *Authorization) parseFields(credential string, malformed apierror.Code) 
 	}
 	if date, _, _ := strings.Cut(a.scope, "/"); date != a.timestamp[:dateLength] {
 		return malformed.Errorf("the date in the credential differs from X-Amz-Date %s", a.timestamp)
+	}
+	return nil
+}
+
+// parseFields checks the fields that a header and a query share.
+func (a *Authorization) parseFields(credential string, malformed apierror.Code) error {
+	if err := a.parseCredential(credential, malformed); err != nil {
+		return err
 	}
 	if !a.signsHeader("host") || strings.Count(a.signedHeaders, ";") >= maxSignedHeaders {
 		return malformed.Errorf("the signed headers must include host and number at most %d", maxSignedHeaders)

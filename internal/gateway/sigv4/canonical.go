@@ -49,11 +49,16 @@ type keyedHash struct {
 	text []byte
 }
 
-func deriveKey(secret, date, region string) *signingKey {
+func deriveKeyBytes(secret, date, region string) []byte {
 	key := []byte("AWS4" + secret)
 	for _, element := range []string{date, region, "s3", "aws4_request"} {
 		key = computeHMAC(key, []byte(element))
 	}
+	return key
+}
+
+func deriveKey(secret, date, region string) *signingKey {
+	key := deriveKeyBytes(secret, date, region)
 	return &signingKey{scope: date + "/" + region + scopeSuffix, macs: sync.Pool{New: func() any { return &keyedHash{Hash: hmac.New(sha256.New, key)} }}}
 }
 

@@ -48,6 +48,9 @@ func (v *Verifier) Verify(request *http.Request, query url.Values, authorization
 	if err := authorization.CheckTime(now); err != nil {
 		return ChunkSigner{}, err
 	}
+	if authorization.encodedPolicy != "" {
+		return ChunkSigner{}, verifyPolicySignature(authorization, secret)
+	}
 	if authorization.isVersion2 {
 		return ChunkSigner{}, verifyVersion2(request, query, authorization, secret)
 	}

@@ -92,13 +92,18 @@ func verifyVersion2(request *http.Request, query url.Values, authorization *Auth
 		return errSignatureMismatch
 	}
 	for _, path := range listVersion2Paths(request, authorization.HostBucket) {
-		mac := hmac.New(sha1.New, []byte(secret))
-		mac.Write([]byte(strings.Join(lines, "\n") + "\n" + path + formatSubresources(query)))
-		if AreEqual(base64.StdEncoding.EncodeToString(mac.Sum(nil)), authorization.signature) {
+		text := strings.Join(lines, "\n") + "\n" + path + formatSubresources(query)
+		if AreEqual(signVersion2(secret, text), authorization.signature) {
 			return nil
 		}
 	}
 	return errSignatureMismatch
+}
+
+func signVersion2(secret, text string) string {
+	mac := hmac.New(sha1.New, []byte(secret))
+	mac.Write([]byte(text))
+	return base64.StdEncoding.EncodeToString(mac.Sum(nil))
 }
 
 func formatVersion2Headers(header http.Header) []string {
