@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-.PHONY: tools test-devices test-upgrade test-release compare demo dist build test test-race test-clients soak latency faults mutants lint generate
+.PHONY: tools test-devices test-upgrade test-release test-wine compare demo dist build test test-race test-clients soak latency faults mutants lint generate
 
 build:
 	CGO_ENABLED=0 go build -o bin/cpstore ./cmd/cpstore
@@ -68,6 +68,10 @@ mutants:
 # Runs the archives and `go install` outside the checkout. Requires git, systemd-analyze and bash-completion.
 test-release: dist
 	go test -tags release -count 1 -timeout 20m ./test/release
+
+# Runs the Windows client. Requires wine, wine64 and binutils-mingw-w64-x86-64.
+test-wine: dist
+	go test -tags release,wine -count 1 -run Windows ./test/release
 
 # Upgrades a loaded cluster from the last release, which it builds from the git history.
 test-upgrade:

@@ -60,3 +60,64 @@ Two costs are real: a repeated publish now looks up each object, and an existing
 
 `json.Unmarshal` built 44 million entries from 132 MB of `{},` before the first was validated: 6,742 MiB and 39 s. Validating each entry as it is
 decoded takes 26 MiB and 0.03 s. The worst input found is 2 million valid entries and then an invalid one: 469 MiB and 3.6 s, from 733 MiB and 3.0 s.
+
+## Writes that change no timestamp
+
+With whole-second timestamps, most puts of a file that was being rewritten stored a mixture: the put assumed a resolution of 20 ms.
+
+| Option | Verdict |
+|---|---|
+| Sleep until the timestamp is older than its resolution | Costs a job on Lustre 1 to 2 s for each file that it has just written, and fails if the server's clock is slow |
+| Sleep for the resolution after the first `stat` | Needs no clock, but delays every put. Chosen for `publish`, where it is paid once per run |
+| Read every file twice | Doubles the I/O for files that exceed the page cache |
+| **Read again only what was read within one resolution of the first `stat`** | Chosen for a put. Those bytes are in the page cache |
+
+A store through a mapping updates the timestamps only if its page was clean. Linux refuses a read lease while any process has the file open
+or mapped for writing, so two `fcntl` calls show whether a whole second read is needed. NFS and SMB also refuse a lease without a delegation,
+which would have doubled every read there; they fall back to the timestamp's age. The tests use FUSE and ext4; Lustre, NFS and SMB were not run.
+
+## Syncing a download
+
+Syncing each file after all were written, through a new descriptor, lost a writeback error once the inode was evicted. The times are for
+200,000 files of 0.5 to 16 kB on ext4 without a journal, alternately, with 512 in flight, on 8 cores of a machine with a load average near 80.
+
+| Option | Seconds | System CPU seconds |
+|---|---|---|
+| `fsync` before each close | 31, 47, 47 | 120 to 250 |
+| **One `syncfs`, through a descriptor that was opened before the first write** | 17, 14, 19 | 27 to 34 |
+
+Linux 5.8 records writeback errors in the superblock, where eviction cannot lose them, and later versions also return those of the file system's
+own sync. A download of 2,400 files with an injected writeback error and an evicted inode failed, as it must. FUSE and network file systems need not
+implement `syncfs`, and a small run should not wait for other programs, so those keep one `fsync` per file.
+
+## Files in flight
+
+Single runs on the same files and machine, with the cluster on the same disk, in seconds. The bytes in flight stay at 64 MiB.
+
+| Files in flight | `publish` | `verify` | `download`, with one `fsync` per file |
+|---|---|---|---|
+| 64 | 39.5 | 16.8 | 32.2 |
+| **512** | 16.5 | 6.8 | 19.3 |
+
+After that, the kernel's creation of files is 46% of a download's CPU time, and path resolution by `os.Root` is 7%.
+
+## Resuming within a file
+
+| Option for `publish` | Verdict |
+|---|---|
+| An S3 multipart upload | It can be found for 24 hours, but so long a dead publisher's space would stay, against the promised 15 minutes. The object's checksum would not be that of its content, so each comparison would read it |
+| The upload's ID in a local file | Leaves litter, and needs a writable directory |
+| **An ordinary put's upload, in parts, found by listing the key's shard** | Chosen. The log already accepted such a commit, so no revision is needed. The cost is that parts last only for `stage_timeout` |
+
+A download keeps no record of its progress, since a crash could leave that record ahead of the data. It hashes what the staged file holds,
+after a sync and an eviction from the page cache, and appends the rest. A staging directory is taken over only on the same host: `flock` on a
+directory need not reach other clients of a network file system. A command that starts while the killed one is still exiting finds the lock held,
+and starts afresh.
+
+## Links and names
+
+Storing both a link and its target's content would have kept old readers working, but it uploads whatever a link names, and leaves open which
+of the two a download creates. Links are therefore stored as `tar` stores them, and `--follow-links` gives the earlier behavior.
+
+Escaping every `%` would have changed the keys of ordinary names. Escaping only invalid bytes lets `5\xb5l` collide with a file named `5%B5l`.
+So a valid name is escaped exactly if it is the escaped form of a name that needs it, which a test checks for all short names over 11 pieces.
