@@ -52,6 +52,18 @@ func TestAcceptsAnyRegion(t *testing.T) {
 	})
 }
 
+func TestAWSCLICannotMistakeRefusalForSkip(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		_, err := f.store.Put(f.Context(), bucket, "key", strings.NewReader("a"), client.PutOptions{IsImmutable: true})
+		require.NoError(f, err)
+		f.send("PUT /runs/key", nil).requireError(http.StatusPreconditionFailed, "PreconditionFailed")
+		f = f.withUserAgent("aws-cli/2.36.47 ua/2.1 md/command#s3.cp")
+		f.send("PUT /runs/key", nil).requireError(http.StatusPreconditionFailed, "ImplicitPreconditionFailed")
+		f.send("PUT /runs/key", nil, "If-None-Match: *").
+			requireError(http.StatusPreconditionFailed, "PreconditionFailed")
+	})
+}
+
 func TestInvalidRangeStatesObjectSize(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		f.put("/runs/empty", nil)

@@ -82,12 +82,23 @@ func (c *call) reportError(err error) {
 	if writeID := findWriteID(err); !writeID.IsZero() {
 		c.setHeader(writeIDHeader, writeID.String())
 	}
-	response := errorResponse{Code: apiError.Code.Name, Message: apiError.Message, RequestID: c.id}
+	response := errorResponse{Code: c.getCodeName(apiError.Code), Message: apiError.Message, RequestID: c.id}
 	if size, hasSize := strings.CutPrefix(header.Get("Content-Range"), "bytes */"); hasSize {
 		response.RangeRequested = c.request.Header.Get("Range")
 		response.ActualObjectSize = size
 	}
 	_ = c.writeXMLStatus(apiError.Code.Status, response) // A failure means that the client has disconnected.
+}
+
+// getCodeName renames the refusal of a write that the client did not make conditional on absence, as by immutable
+// content. `aws s3` takes every PreconditionFailed for the effect of --no-overwrite: it prints nothing and exits with 0.
+func (c *call) getCodeName(code apierror.Code) string {
+	isImplicit := (code == apierror.PreconditionFailed) && !c.operation.isRead() &&
+		(c.request.Header["If-None-Match"] == nil)
+	if isImplicit && (findProduct(c.request.UserAgent(), "md/command#s3.") != "") {
+		return "ImplicitPreconditionFailed"
+	}
+	return code.Name
 }
 
 func (c *call) logError(err error, apiError *apierror.Error) {

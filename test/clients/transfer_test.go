@@ -51,12 +51,22 @@ func testAWSCLI(f *fixture, executable string) {
 	require.Equal(f, run["b%az"], f.readObject("b%az"))
 	aws.requireFailure("InvalidRange", "s3api", "get-object", "--bucket", f.bucket, "--key", "b%az", "--range", "bytes=5000-", "range.out")
 	aws.requireFailure("NotImplemented", "s3", "cp", "--sse", "AES256", "run/b%az", f.getURL("encrypted"))
+	f.requireRefusedOverwrites(aws)
 	aws.requireFailure("BucketNotEmpty", "s3", "rb", f.getURL(""))
 
 	aws.run("s3", "rm", "--recursive", f.getURL(""))
 	f.requireStored("", nil)
 	aws.run("s3", "rb", f.getURL(""))
-	require.NotContains(f, aws.run("s3", "ls"), f.bucket)
+	require.NotContains(f, aws.run("s3", "ls"), f.bucket+"\n")
+}
+
+// requireRefusedOverwrites needs the directory "run", and its copy under the prefix "run/".
+func (f *fixture) requireRefusedOverwrites(aws tool) {
+	destination := "s3://" + f.createWriteOnceBucket() + "/key"
+	aws.run("s3", "cp", "run/ACGT+TGCA.fastq", destination)
+	for _, source := range []string{"run/b%az", "run/reads.bam", f.getURL("run/b%az")} {
+		aws.requireFailure("PreconditionFailed", "s3", "cp", source, destination)
+	}
 }
 
 func testRclone(f *fixture) {
@@ -111,8 +121,8 @@ func testS5cmd(f *fixture) {
 }
 
 func (f *fixture) newMinIOClient() tool {
-	f.environment = append(f.environment, fmt.Sprintf("MC_HOST_store=%s://%s:%s@%s",
-		f.scheme, f.cluster.AccessKey, f.cluster.SecretKey, f.cluster.S3Endpoints[0]))
+	credential := "://" + f.cluster.AccessKey + ":" + f.cluster.SecretKey + "@"
+	f.environment = append(f.environment, "MC_HOST_store="+strings.Replace(f.endpoint, "://", credential, 1))
 	return f.newTool(f.findTool("clients/bin/mc"), "--quiet")
 }
 
@@ -170,6 +180,7 @@ func testAWSCRT(f *fixture) {
 	f.requireStored("run/", run)
 	aws.run("s3", "cp", "--recursive", f.getURL("run/"), "download")
 	f.requireDirectory("download", run)
+	f.requireRefusedOverwrites(aws)
 }
 
 func testS3cmd(f *fixture) {
