@@ -23,7 +23,8 @@ func TestEncodedPathsAreDistinctAndReversible(t *testing.T) {
 	for _, localPath := range localPaths {
 		encoded, isEscaped := encodePath(localPath)
 		owner, isTaken := owners[encoded]
-		if (isTaken && owner != localPath) || !utf8.ValidString(encoded) || unescapeText(encoded, isEscaped) != localPath {
+		isReversible := unescapeText(encoded, isEscaped) == localPath
+		if (isTaken && owner != localPath) || !utf8.ValidString(encoded) || !isReversible {
 			t.Fatalf("%q is encoded as %q, whose owner is %q", localPath, encoded, owner)
 		}
 		owners[encoded] = localPath

@@ -26,7 +26,7 @@ func (p *publication) validateScan() error {
 		p.scan.addProblem(link.GetLocalPath(), link.validateEntry())
 	}
 	if manifestBytes := p.computeMaxManifestBytes(); manifestBytes > maxManifestBytes {
-		p.scan.addProblem(".", fmt.Errorf("its manifest may need %d bytes, the limit is %d; publish fewer files per run",
+		p.scan.addProblem(".", fmt.Errorf("its manifest may need %d bytes, the limit is %d; publish fewer files",
 			manifestBytes, maxManifestBytes))
 	}
 	if len(manifest.Files) == 0 && len(p.scan.problems) == 0 {

@@ -85,7 +85,8 @@ func (p *publication) explainConflicts(ctx context.Context) error {
 		return err
 	}
 	if bucket.IsWriteOnce {
-		return p.newConflictError(p.conflicts[0], "a write-once bucket never accepts other content under the key, so use a new prefix")
+		const advice = "a write-once bucket never accepts other content under the key, so use a new prefix"
+		return p.newConflictError(p.conflicts[0], advice)
 	}
 	conflict := &PublishConflictError{}
 	for _, stored := range p.conflicts {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -16,6 +17,10 @@ import (
 const (
 	// Small files are bound by round trips and syncs, which many of them share. See journal/runs-and-local-files.md.
 	maxDefaultConcurrency = 512
+	// The default concurrency starts at initialConcurrency, and grows by one with each file that takes less than
+	// maxPromptFileDuration. On a slow link, more files would wait for each other until their timeout.
+	initialConcurrency    = 16
+	maxPromptFileDuration = 2 * time.Second
 	// descriptorsPerFile leaves most of a low descriptor limit to the connections.
 	descriptorsPerFile = 8
 	// The files in flight have at most defaultInFlightBytes. Each counts for at most
@@ -92,30 +97,39 @@ func forEachFile(
 	}
 	slices.SortStableFunc(queue, func(a, b *ManifestFile) int { return cmp.Compare(b.Size, a.Size) })
 	inFlightBytes := int64(min(concurrency, maxManifestEntryCount)) * baseTransferBytes
+	workerCount := concurrency
 	if concurrency <= 0 {
 		concurrency = min(1+rpc.GetDescriptorLimit()/descriptorsPerFile, maxDefaultConcurrency)
+		workerCount = initialConcurrency
 		inFlightBytes = defaultInFlightBytes
 	}
 	budget := semaphore.NewWeighted(inFlightBytes)
 	var takenCount atomic.Int64
 	group, ctx := errgroup.WithContext(parent)
-	for range min(concurrency, len(queue)) {
-		group.Go(func() error {
-			for {
-				index := int(takenCount.Add(1)) - 1
-				if index >= len(queue) {
-					return nil
-				}
-				weight := min(queue[index].Size, maxFileWeightBytes, inFlightBytes)
-				if err := budget.Acquire(ctx, weight); err != nil {
-					return convertError(parent, err, ErrUnavailable)
-				}
-				if err := process(ctx, queue[index]); err != nil {
-					return err
-				}
-				budget.Release(weight)
+	group.SetLimit(concurrency)
+	var runWorker func() error
+	runWorker = func() error {
+		for {
+			index := int(takenCount.Add(1)) - 1
+			if index >= len(queue) {
+				return nil
 			}
-		})
+			weight := min(queue[index].Size, maxFileWeightBytes, inFlightBytes)
+			if err := budget.Acquire(ctx, weight); err != nil {
+				return convertError(parent, err, ErrUnavailable)
+			}
+			startTime := time.Now()
+			if err := process(ctx, queue[index]); err != nil {
+				return err
+			}
+			budget.Release(weight)
+			if time.Since(startTime) < maxPromptFileDuration {
+				group.TryGo(runWorker)
+			}
+		}
+	}
+	for range min(workerCount, len(queue)) {
+		group.TryGo(runWorker)
 	}
 	return group.Wait()
 }

@@ -99,7 +99,10 @@ Single runs on the same files and machine, with the cluster on the same disk, in
 | 64 | 39.5 | 16.8 | 32.2 |
 | **512** | 16.5 | 6.8 | 19.3 |
 
-After that, the kernel's creation of files is 46% of a download's CPU time, and path resolution by `os.Root` is 7%.
+A fixed 512 was wrong for slow links: at a simulated 10 Mbit/s, files of 128 KiB waited for each other until the 30 s timeout, where 64 succeeded.
+So the number starts at 16, and grows while files take less than 2 s.
+
+At 512, the kernel's creation of files is 46% of a download's CPU time, and path resolution by `os.Root` is 7%.
 
 ## Resuming within a file
 

@@ -27,11 +27,11 @@ func TestStagingDirectoryIsResumedOnlyOnceItIsUnlocked(t *testing.T) {
 func TestInterruptedMovesAreResumed(t *testing.T) {
 	directory := t.TempDir()
 	partialCount := 0
-	countPartial := func(_ *os.File, isPartial bool) error {
+	countPartial := func(file *os.File, isPartial bool) error {
 		if isPartial {
 			partialCount++
 		}
-		return nil
+		return file.Truncate(0)
 	}
 	content := Content{
 		Layout:      Layout{Files: map[string]Attributes{"moved": {}, "staged": {}}},

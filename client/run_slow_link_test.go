@@ -1,0 +1,58 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"strconv"
+	"testing"
+	"testing/fstest"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
+)
+
+const slowLinkPacketBytes = 4096
+
+// slowConnection shares the bandwidth of uplink with other connections.
+type slowConnection struct {
+	net.Conn
+	uplink *rate.Limiter
+}
+
+func (c slowConnection) Write(data []byte) (totalCount int, err error) {
+	for packet := range slices.Chunk(data, slowLinkPacketBytes) {
+		_ = c.uplink.WaitN(context.Background(), len(packet)) // A packet never exceeds the burst.
+		writtenCount, err := c.Conn.Write(packet)
+		totalCount += writtenCount
+		if err != nil {
+			return totalCount, err
+		}
+	}
+	return totalCount, nil
+}
+
+func TestPublishOfManyFilesSucceedsOnASlowLink(t *testing.T) {
+	runSlowInCluster(t, func(t *testing.T, f *fixture) {
+		run := fstest.MapFS{}
+		for index := range 500 {
+			run[strconv.Itoa(index)] = &fstest.MapFile{Data: testutil.GenerateBytes(smallSize)}
+		}
+		const bytesPerSecond = 1 << 20
+		uplink := rate.NewLimiter(bytesPerSecond, slowLinkPacketBytes)
+		config := f.NewClientConfig("instrument")
+		dial := config.Dial
+		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := dial(ctx, address)
+			return slowConnection{conn, uplink}, err
+		}
+		store, err := client.New(config)
+		require.NoError(t, err)
+		defer store.Close()
+		_, err = store.Publish(f.ctx, writeRun(t, run), bucket, "run", client.PublishOptions{})
+		require.NoError(t, err)
+	})
+}
