@@ -22,7 +22,9 @@ type drainAction func(ctx context.Context, router *routing.Router, target admin.
 
 func (a *application) newDrainCommand() *cobra.Command {
 	var isForced bool
-	startDrain := func(ctx context.Context, router *routing.Router, target admin.DrainTarget, description string) error {
+	startDrain := func(
+		ctx context.Context, router *routing.Router, target admin.DrainTarget, description string,
+	) error {
 		err := admin.StartDrain(ctx, router, target, isForced)
 		if err != nil {
 			return err

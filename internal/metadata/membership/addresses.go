@@ -20,7 +20,8 @@ func (m *Member) discoverAddresses(ctx context.Context) {
 	for _, seed := range m.options.Router.ListUnrecordedSeeds() {
 		calls.Go(func() {
 			var peer protocol.GetGenesisResponse
-			hasAnswered := m.callPeer(ctx, seed, protocol.Method_GET_GENESIS, &protocol.GetGenesisRequest{}, &peer) == nil
+			err := m.callPeer(ctx, seed, protocol.Method_GET_GENESIS, &protocol.GetGenesisRequest{}, &peer)
+			hasAnswered := err == nil
 			if hasAnswered {
 				mutex.Lock()
 				defer mutex.Unlock()

@@ -94,7 +94,8 @@ func (m *Member) queryWitness(ctx context.Context, view *clustermap.View, node *
 	var peer protocol.GetGenesisResponse
 	address := m.options.Router.GetAddress(node)
 	if node.Role == protocol.Role_ROLE_METADATA {
-		hasAnswered := m.callPeer(ctx, address, protocol.Method_GET_GENESIS, &protocol.GetGenesisRequest{}, &peer) == nil
+		err := m.callPeer(ctx, address, protocol.Method_GET_GENESIS, &protocol.GetGenesisRequest{}, &peer)
+		hasAnswered := err == nil
 		if !hasAnswered {
 			return witnessAnswer{}, false
 		}

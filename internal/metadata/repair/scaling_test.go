@@ -98,6 +98,9 @@ func TestRepairUsesEveryServersRate(t *testing.T) {
 
 // Random placement always leaves some of many nearly empty disks beyond rebalanceThreshold.
 func TestAddedServerDoesNotKeepNearlyEmptyClusterRebalancing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates a large cluster")
+	}
 	const cycleCount, cycleInterval = 12, 10 * time.Second
 	serverCount := *scalingServerCount
 	keyCount := 4 * serverCount
