@@ -18,10 +18,6 @@ const (
 	maxWatchWait = 10 * time.Second
 	// watchReplyTimeout follows a long poll's wait. It detects a silent server whose successor's announcement is lost.
 	watchReplyTimeout = 5 * time.Second
-	// minWatchInterval separates the starts of two long polls at one server, so that the commits of a busy prefix
-	// share responses. It does not apply during a scan, or after a response of at least minBacklogEventCount events.
-	minWatchInterval     = 15 * time.Millisecond
-	minBacklogEventCount = 64
 )
 
 // watchPoller keeps one long poll open at each metadata server, for all the shards that the server leads.
@@ -42,16 +38,14 @@ type watchPoller struct {
 
 	// The remaining fields belong to the caller of receiveResponses.
 	cursor *watchCursor
-	// These maps are keyed by the address of the shards' leader.
-	polls         map[string]*longPoll
-	idleShardIDs  map[string][]uint32
-	nextPollTimes map[string]time.Time
+	// polls and idleShardIDs are keyed by the address of the shards' leader.
+	polls        map[string]*longPoll
+	idleShardIDs map[string][]uint32
 }
 
 type longPoll struct {
-	startTime time.Time
-	shardIDs  []uint32
-	cancel    context.CancelFunc
+	shardIDs []uint32
+	cancel   context.CancelFunc
 	// isSuperseded means that the poll was cancelled only to add shards to it.
 	isSuperseded bool
 }
@@ -67,7 +61,7 @@ type watchResult struct {
 func startWatchPoller(client *Client, cursor *watchCursor) *watchPoller {
 	p := &watchPoller{
 		client: client, cursor: cursor, results: make(chan watchResult, len(cursor.Shards)),
-		polls: map[string]*longPoll{}, idleShardIDs: map[string][]uint32{}, nextPollTimes: map[string]time.Time{},
+		polls: map[string]*longPoll{}, idleShardIDs: map[string][]uint32{},
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.routesChanged, p.unsubscribe = client.router.SubscribeToRoutes()
@@ -156,9 +150,6 @@ func (p *watchPoller) handleResponse(result watchResult, consume func([]*protoco
 	if len(shardIDs) > 0 {
 		p.idleShardIDs[result.address] = shardIDs
 	}
-	if (result.poll != nil) && !mayHaveBacklog(response) {
-		p.nextPollTimes[result.address] = result.poll.startTime.Add(minWatchInterval)
-	}
 	// A search follows its own redirects.
 	if (result.poll != nil) && (len(response.Redirects) > 0) {
 		var redirectedIDs []uint32
@@ -168,11 +159,6 @@ func (p *watchPoller) handleResponse(result watchResult, consume func([]*protoco
 		p.startLeaderSearch(redirectedIDs)
 	}
 	return nil
-}
-
-func mayHaveBacklog(response *protocol.WatchObjectsResponse) bool {
-	isScanning := func(position *protocol.WatchPosition) bool { return position.ScanEndIndex != 0 }
-	return (len(response.Events) >= minBacklogEventCount) || slices.ContainsFunc(response.Positions, isScanning)
 }
 
 // startLongPolls sends the idle shards to their leaders. Those of a server that has a poll wait for its cancellation.
@@ -198,12 +184,10 @@ func (p *watchPoller) startLongPoll(address string, shardIDs []uint32) {
 	request := p.cursor.newRequest(shardIDs)
 	request.WaitMs = uint32(async.AddJitter(maxWatchWait, 75, 100).Milliseconds())
 	ctx, cancel := context.WithTimeout(p.ctx, maxWatchWait+watchReplyTimeout)
-	delay := max(time.Until(p.nextPollTimes[address]), 0)
-	poll := &longPoll{startTime: time.Now().Add(delay), shardIDs: shardIDs, cancel: cancel}
+	poll := &longPoll{shardIDs: shardIDs, cancel: cancel}
 	p.polls[address] = poll
 	p.calls.Go(func() {
 		defer cancel()
-		time.Sleep(delay)
 		response, err := p.client.callWatch(ctx, address, request)
 		if err != nil {
 			sleepBeforeRetry(ctx, 0)

@@ -90,7 +90,7 @@ func TestWatchReportsCurrentObjectsAndThenEachCommit(t *testing.T) {
 		_, err := f.store.Put(t.Context(), bucketName, current[2].key, strings.NewReader("refused"), options)
 		require.ErrorIs(t, err, client.ErrPreconditionFailed)
 		commits := append(f.putVersions("runs/%d/manifest", 10), f.putVersions("runs/%d/manifest", 10)...)
-		f.requireReports(watcher, 25*time.Millisecond, commits)
+		f.requireReports(watcher, 10*time.Millisecond, commits)
 		f.requireReports(watcher, time.Minute, nil)
 	})
 }
