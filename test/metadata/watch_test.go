@@ -1,6 +1,7 @@
 package metadata_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"regexp"
@@ -14,7 +15,10 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 const scannedRowsMetric = "cpstore_metadata_watch_scanned_rows_total"
@@ -107,29 +111,32 @@ func TestWatchSkipsExistingObjects(t *testing.T) {
 	})
 }
 
-// The long keys need several responses, first from a scan and then from the change log.
+// The long keys need several responses: from the initial scan, from the change log, and from a scan after an eviction.
 func TestWatchResumesAfterEveryResponse(t *testing.T) {
 	configure := func(options *simcluster.Options) { options.Settings.ShardCount = 1 }
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
 		var cursor []byte
-		for range 2 {
-			commits := f.putVersions("%01000d", 300)
+		for round, keyCount := range []int{150, 150, 400} {
+			scannedRowCount := f.sumMetadataMetric(scannedRowsMetric)
+			commits := f.putVersions("%01000d", keyCount)
 			var reported []reportedVersion
 			for len(reported) < len(commits) {
 				watcher := f.startWatcher(f.store, client.WatchOptions{Cursor: cursor})
 				versions := f.readVersions(watcher, time.Second)
 				require.NotEmpty(t, versions)
-				require.Less(t, len(versions), len(commits)/2)
+				require.Less(t, len(versions), keyCount)
 				reported = append(reported, versions...)
 				cursor = watcher.GetCursor()
 				watcher.Close()
-				if len(commits) == 300 {
+				if len(commits) == keyCount {
 					// One key precedes the scan's position, and the other follows it.
 					commits = append(commits, f.putVersions("!%d", 1)...)
 					commits = append(commits, f.putVersions("z%d", 1)...)
 				}
 			}
 			require.ElementsMatch(t, commits, reported)
+			hasScanned := f.sumMetadataMetric(scannedRowsMetric) > scannedRowCount
+			require.Equal(t, round != 1, hasScanned)
 		}
 	})
 }
@@ -271,7 +278,34 @@ func TestWatchEndsWithItsBucket(t *testing.T) {
 		_, err = f.store.Watch(t.Context(), bucketName, client.WatchOptions{Cursor: watcher.GetCursor()})
 		require.ErrorIs(t, err, client.ErrInvalidCursor)
 		require.ErrorContains(t, err, "created again")
-		f.requireReports(f.startWatcher(f.store, client.WatchOptions{}), time.Second, commits)
+		watcher = f.startWatcher(f.store, client.WatchOptions{})
+		// The change log still has the deleted bucket's commits from this index on.
+		earlyCursor := bytes.ReplaceAll(watcher.GetCursor(), []byte(`"next_index":1`), []byte(`"next_index":2`))
+		f.requireReports(watcher, time.Second, commits)
+		f.requireReports(f.startWatcher(f.store, client.WatchOptions{Cursor: earlyCursor}), time.Second, commits)
+	})
+}
+
+func TestWaitingWatchRequestGetsNoEventOfRecreatedBucket(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		shardID := f.computeShardID("key")
+		request := &protocol.WatchObjectsRequest{
+			BucketId: f.bucketID, WaitMs: 60_000,
+			Positions: []*protocol.WatchPosition{{ShardId: shardID, NextIndex: protocol.FirstWatchIndex}},
+		}
+		address := f.refreshView().NodeByName(f.GetLeader(shardID).Config.Name).Address
+		result := make(chan error, 1)
+		go func() {
+			call := rpc.Request{Method: protocol.Method_WATCH_OBJECTS, Message: request}
+			_, err := f.router.Pool().Call(t.Context(), address, call)
+			result <- err
+		}()
+		time.Sleep(time.Second)
+		require.NoError(t, f.store.DeleteBucket(t.Context(), bucketName))
+		require.NoError(t, f.store.CreateBucket(t.Context(), bucketName, client.BucketOptions{}))
+		require.Empty(t, result)
+		f.putObject("key", 1)
+		testutil.RequireCode(t, protocol.Code_STALE_MAP, <-result)
 	})
 }
 
