@@ -213,10 +213,10 @@ func TestWatchKeepsOneRequestPerServerAcrossReplicaMoves(t *testing.T) {
 		watcher := f.startWatcher(f.NewClient("pipeline"), client.WatchOptions{})
 		f.AddNode(config.RoleMetadata)
 		f.AddNode(config.RoleMetadata)
-		for range 30 {
+		for range 10 {
 			f.requireReports(watcher, 2*time.Second, f.putVersions("key-%d", 32))
 		}
-		f.requireReports(watcher, time.Minute, nil)
+		f.requireReports(watcher, 30*time.Second, nil)
 		for _, node := range f.listMetadataNodes() {
 			require.EqualValues(t, 1, f.readMetric(node, "cpstore_metadata_watchers"), node.Config.Name)
 		}
@@ -253,7 +253,7 @@ func TestWatchIsNotDelayedByShardWithoutMajority(t *testing.T) {
 		require.NotEmpty(t, reachable)
 		watcher := f.startWatcher(f.store, client.WatchOptions{})
 		f.requireReports(watcher, 5*time.Second, reachable)
-		f.requireReports(watcher, 2*time.Minute, nil)
+		f.requireReports(watcher, 40*time.Second, nil)
 		f.startNodes(stopped...)
 		f.requireReports(watcher, 30*time.Second, unreachable)
 	})

@@ -1,0 +1,49 @@
+# Watching a prefix
+
+**Problem.** `wait` needs the exact key, so a pipeline could find new runs only by listing again and again. Each listing
+reads the whole prefix on every shard. The design and its safety argument are in [watch](../docs/watch.md).
+
+## Where the events come from
+
+| Option | Verdict |
+|---|---|
+| Rows by version in each shard | Not built. Any cursor would resume cheaply, but every put would write one more row and delete one on every replica, watched or not. Existing data would need a migration. |
+| The Raft log | Not built. An entry does not say whether its condition held, and the log is truncated. |
+| A queue per watcher on the leader | Not built. Slow watchers cost server memory, and each failover loses the queues, so all watchers would scan at once. |
+| Recent commits in memory on every replica, and a scan for older cursors | Chosen. No format or log entry changes, and servers hold nothing between requests. The price: a watcher that was stopped for longer than the log covers scans its whole prefix. |
+
+A new watch reports the existing objects by default. Starting from "now" has a race that a script cannot see: it does not
+know when the watch has started.
+
+A scan reports only versions below an end index that it fixes first. Without that bound, a key that is written during the scan
+is reported by the scan and again by the change log.
+
+## The cost of idle watchers
+
+The first guess was that idle watchers cost nothing, since they send one request per server in 10 s. But 1,000 of them
+used 0.55 cores, a tenth of what `peak` uses at half its ceiling. Wake-ups were the cause.
+
+Cores over 10 s, with 3 metadata servers, one run each on a shared machine
+(`bench --workload peak --rate 1 --watchers 1000 --watch-interval 100h`):
+
+| | Clients | Metadata servers |
+|---|---|---|
+| No watchers | 0.02 | 0.24 |
+| A timer compares each watcher's requests with the cached leaders every 250 ms | 0.39 | 0.40 |
+| Announcements and map changes replace the timer | 0.25 | 0.35 |
+| Also no ping every 2 s on each connection | 0.13 | 0.30 |
+| For comparison: 1,000 clients that each look up a manifest once a second | 0.38 | 0.84 |
+
+Without pings, a watcher that misses an announcement leaves a silent server after up to 15 s instead of 3 s.
+
+## What gained too little
+
+Twenty `watch` processes on the whole bucket of `peak` at 4,000 ops/s get 17,000 events a second. A minimum of 15 ms between
+two requests to one server should have batched them. The watchers used 34, 43 and 47 s of CPU with it, and 42 and 59 s without,
+in alternating runs. That is within the noise, and the interval delays events, so the commit after "Try a minimum interval between
+a watcher's polls" removes it.
+
+## Measuring
+
+The first runs of `Target/Watch` shared their cores with other work. They gave a p99 of 42 to 119 ms, equal to that of the
+manifests' puts, and 87% to 128% of the throughput. The figures in the manual are from cores with less other work.
