@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
-	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -16,10 +15,9 @@ const maxForwardedReplyBytes = 1 << 20
 var errForwardedReplyTooLarge = protocol.Errorf(protocol.Code_UNAVAILABLE,
 	"the results of the forwarded lookups exceed %d bytes", maxForwardedReplyBytes)
 
-// lookupCall is a LOOKUP or FORWARD_LOOKUPS call at a shard's leader. It has one of three orders; see docs/reads.md.
+// lookupCall is a LOOKUP or FORWARD_LOOKUPS call at a shard's leader. It has one of two orders; see docs/reads.md.
 //
 //	confirmed:    confirmation round, read the rows, reply
-//	attested:     read the rows, reply; the forwarding follower completes the quorum
 //	provisional:  read the rows, provisional reply, confirmation round, reply
 type lookupCall struct {
 	server      *Server
@@ -31,7 +29,7 @@ type lookupCall struct {
 	// firstLookup saves an allocation in a call with one lookup.
 	firstLookup [1]lookup
 	unreadCount atomic.Int32
-	// provisionalRead spans the reads and their later confirmation. It is set only if isProvisional.
+	// provisionalRead spans the reads and their later confirmation. It is used only if isProvisional.
 	provisionalRead shardRead
 	isProvisional   bool
 }
@@ -64,11 +62,7 @@ func (s *Server) handleForwardedLookups(call *rpc.Call, request *protocol.Forwar
 		c.addLookup(forwarded.Request, refusal)
 	}
 	s.forwarding.receivedBatchCount.Add(1)
-	attestation := multiraft.Attestation{ReplicaID: request.ReplicaId, Term: request.Term}
-	isStarted := s.host.TryAttestedRead(state.id, attestation, c.readRows)
-	if !isStarted {
-		c.start()
-	}
+	c.start()
 }
 
 func (s *Server) validateForwardedLookups(request *protocol.ForwardLookupsRequest) error {
@@ -89,13 +83,12 @@ func (s *Server) validateForwardedLookups(request *protocol.ForwardLookupsReques
 // start selects the provisional order if a client can use the time of the round, and otherwise the confirmed one.
 func (c *lookupCall) start() {
 	if c.allowsProvisionalRead() {
-		c.isProvisional = true
 		c.provisionalRead = c.shard.beginRead()
-		isStarted := c.server.host.TryProvisionalRead(c.shard.id, c.readRows)
-		if isStarted {
-			return
-		}
-		c.isProvisional = false
+		c.isProvisional = c.server.host.AllowsProvisionalRead(c.shard.id)
+	}
+	if c.isProvisional {
+		c.readRows(nil)
+		return
 	}
 	c.confirmLeadership()
 }

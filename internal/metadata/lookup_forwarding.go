@@ -59,8 +59,8 @@ type forwardingTarget struct {
 
 // lookupForwarder sends the lookups of one shard to one leader, in batches.
 //
-// Invariant: a call joins only a batch that has not been sent. So the leader reads each row, and this server attests
-// its term, after all the calls that receive the row have arrived.
+// Invariant: a call joins only a batch that has not been sent. So the leader reads each row
+// after all the calls that receive the row have arrived.
 type lookupForwarder struct {
 	forwardingTarget
 	server *Server
@@ -164,10 +164,7 @@ func (f *lookupForwarder) callLeader(batch *lookupBatch) ([]*protocol.LookupResu
 	s := f.server
 	s.forwarding.forwardedBatches.Inc()
 	s.forwarding.forwardedLookups.Add(float64(len(batch.calls)))
-	attestation := s.host.AttestTerm(f.shardID)
-	message := &protocol.ForwardLookupsRequest{
-		ShardId: f.shardID, Lookups: batch.lookups, ReplicaId: attestation.ReplicaID, Term: attestation.Term,
-	}
+	message := &protocol.ForwardLookupsRequest{ShardId: f.shardID, Lookups: batch.lookups}
 	response := &protocol.ForwardLookupsResponse{}
 	address := s.options.Router.View().Node(f.leaderNodeID).GetAddress()
 	err := s.options.Router.CallUntilLeaderChange(s.ctx, f.shardID, address, rpc.Request{

@@ -33,9 +33,8 @@ const (
 
 // busyShard is a shard whose lookups may be routed through other servers.
 type busyShard struct {
-	id             uint32
-	lookupRate     float64
-	replicaNodeIDs []uint32
+	id         uint32
+	lookupRate float64
 	// previousRoute may be nil.
 	previousRoute *protocol.LookupRoute
 }
@@ -118,13 +117,10 @@ func (p *routePlan) assignShares(shard busyShard, targetRate float64) (nodeIDs [
 }
 
 // choosePeer returns the least busy peer. There is one, or the leader would not be above the mean. Among similar
-// peers it prefers a follower, which saves the confirmation round, and one that clients already use.
+// peers it prefers one that clients already use.
 func (p *routePlan) choosePeer(shard busyShard, shareRate float64) uint32 {
 	computeCost := func(nodeID uint32) float64 {
 		cost := p.weighRate(nodeID, p.peerRates[nodeID]+shareRate)
-		if slices.Contains(shard.replicaNodeIDs, nodeID) {
-			cost -= shareRate / 3
-		}
 		if slices.Contains(shard.previousRoute.GetNodeIds(), nodeID) {
 			cost -= shareRate / 3
 		}

@@ -52,7 +52,7 @@ func TestRoutesLevelZipfLoad(t *testing.T) {
 
 func TestRouteRequiresImbalance(t *testing.T) {
 	computeRoute := func(leaderRate float64, previous *protocol.LookupRoute, peerRates map[uint32]float64) []uint32 {
-		shard := busyShard{lookupRate: 2400, replicaNodeIDs: []uint32{1, 3}, previousRoute: previous}
+		shard := busyShard{lookupRate: 2400, previousRoute: previous}
 		plan := routePlan{leaderNodeID: 1, shards: []busyShard{shard}, leaderRate: leaderRate, peerRates: peerRates}
 		return plan.computeRoutes()[shard.id].GetNodeIds()
 	}
@@ -62,7 +62,7 @@ func TestRouteRequiresImbalance(t *testing.T) {
 	require.Empty(t, computeRoute(2400, previous, map[uint32]float64{2: 0, 3: 0}), "light load")
 	require.Empty(t, computeRoute(7000, nil, map[uint32]float64{2: 5000, 3: 5200}), "below startImbalance")
 	require.Equal(t, []uint32{3, 1}, computeRoute(7000, previous, map[uint32]float64{2: 5000, 3: 5200}), "hysteresis")
-	require.Equal(t, []uint32{3, 2}, computeRoute(7000, nil, map[uint32]float64{2: 0, 3: 200}), "follower first")
+	require.Equal(t, []uint32{2, 3}, computeRoute(7000, nil, map[uint32]float64{2: 0, 3: 200}), "least busy first")
 }
 
 func TestCongestedLeaderRoutesAtLowRates(t *testing.T) {

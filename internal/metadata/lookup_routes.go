@@ -139,9 +139,6 @@ func (s *Server) computeRoutes(rates *requestRates, isCongested bool) map[uint32
 			continue
 		}
 		busy := busyShard{id: shardID, lookupRate: rate, previousRoute: s.shards[shardID].lookups.route.Load()}
-		for _, replica := range view.Group(shardID).GetReplicas() {
-			busy.replicaNodeIDs = append(busy.replicaNodeIDs, replica.NodeID())
-		}
 		plan.shards = append(plan.shards, busy)
 	}
 	if len(plan.shards) == 0 || plan.leaderRate <= minLeaderRate {

@@ -1142,12 +1142,9 @@ func (x *ProvisionalStripes) GetStripes() []*Stripe {
 
 // ForwardLookupsRequest holds lookups of one shard that clients sent to another metadata server.
 type ForwardLookupsRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	ShardId uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	Lookups []*ForwardedLookup     `protobuf:"bytes,2,rep,name=lookups,proto3" json:"lookups,omitempty"`
-	// The sender's replica and its Raft term, read after all the lookups had arrived. Both are 0 if it has none.
-	ReplicaId     uint64 `protobuf:"fixed64,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	Lookups       []*ForwardedLookup     `protobuf:"bytes,2,rep,name=lookups,proto3" json:"lookups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1194,20 +1191,6 @@ func (x *ForwardLookupsRequest) GetLookups() []*ForwardedLookup {
 		return x.Lookups
 	}
 	return nil
-}
-
-func (x *ForwardLookupsRequest) GetReplicaId() uint64 {
-	if x != nil {
-		return x.ReplicaId
-	}
-	return 0
-}
-
-func (x *ForwardLookupsRequest) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
 }
 
 type ForwardedLookup struct {
@@ -1602,13 +1585,10 @@ const file_metadata_proto_rawDesc = "" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12!\n" +
 	"\ffragment_ids\x18\x02 \x01(\fR\vfragmentIds\"?\n" +
 	"\x12ProvisionalStripes\x12)\n" +
-	"\astripes\x18\x01 \x03(\v2\x0f.cpstore.StripeR\astripes\"\x99\x01\n" +
+	"\astripes\x18\x01 \x03(\v2\x0f.cpstore.StripeR\astripes\"r\n" +
 	"\x15ForwardLookupsRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x122\n" +
-	"\alookups\x18\x02 \x03(\v2\x18.cpstore.ForwardedLookupR\alookups\x12\x1d\n" +
-	"\n" +
-	"replica_id\x18\x03 \x01(\x06R\treplicaId\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"y\n" +
+	"\alookups\x18\x02 \x03(\v2\x18.cpstore.ForwardedLookupR\alookupsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"y\n" +
 	"\x0fForwardedLookup\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.cpstore.LookupRequestR\arequest\x12\x15\n" +
 	"\x06key_id\x18\x02 \x01(\tR\x05keyId\x12\x1d\n" +

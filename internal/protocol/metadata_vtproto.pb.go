@@ -420,8 +420,6 @@ func (m *ForwardLookupsRequest) CloneVT() *ForwardLookupsRequest {
 	}
 	r := new(ForwardLookupsRequest)
 	r.ShardId = m.ShardId
-	r.ReplicaId = m.ReplicaId
-	r.Term = m.Term
 	if rhs := m.Lookups; rhs != nil {
 		tmpContainer := make([]*ForwardedLookup, len(rhs))
 		for k, v := range rhs {
@@ -1132,12 +1130,6 @@ func (this *ForwardLookupsRequest) EqualVT(that *ForwardLookupsRequest) bool {
 				return false
 			}
 		}
-	}
-	if this.ReplicaId != that.ReplicaId {
-		return false
-	}
-	if this.Term != that.Term {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2322,17 +2314,6 @@ func (m *ForwardLookupsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Term != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.ReplicaId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReplicaId))
-		i--
-		dAtA[i] = 0x19
-	}
 	if len(m.Lookups) > 0 {
 		for iNdEx := len(m.Lookups) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Lookups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3027,12 +3008,6 @@ func (m *ForwardLookupsRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.ReplicaId != 0 {
-		n += 9
-	}
-	if m.Term != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5575,35 +5550,6 @@ func (m *ForwardLookupsRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaId", wireType)
-			}
-			m.ReplicaId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ReplicaId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
-			}
-			m.Term = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

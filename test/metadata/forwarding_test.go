@@ -157,8 +157,8 @@ func TestRoutedLookupsSurviveFailures(t *testing.T) {
 	})
 }
 
-func TestOnlyFollowerOfThreeReplicasSavesTheRound(t *testing.T) {
-	for replicaCount, expectedCounts := range map[uint32][]int{3: {2, 2, 3, 3}, 5: {3, 3, 3, 3}} {
+func TestEveryForwardedLookupWaitsForARound(t *testing.T) {
+	for _, replicaCount := range []uint32{3, 5} {
 		t.Run(fmt.Sprint(replicaCount), func(t *testing.T) {
 			runWithFiveServers(t, replicaCount, func(t *testing.T, f *fixture) {
 				expectedVersion := f.putObject("key", stripedSize).Version
@@ -176,7 +176,7 @@ func TestOnlyFollowerOfThreeReplicasSavesTheRound(t *testing.T) {
 					}
 					roundTripCounts = append(roundTripCounts, int(time.Since(startTime)/(2*linkDelay)))
 				}
-				require.ElementsMatch(t, expectedCounts, roundTripCounts)
+				require.Equal(t, []int{3, 3, 3, 3}, roundTripCounts)
 			})
 		})
 	}

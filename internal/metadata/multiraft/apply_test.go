@@ -34,9 +34,6 @@ func TestRowReadDoesNotWaitForTheApplier(t *testing.T) {
 		c := startCluster(t, 3, 3, 2)
 		c.moveLeaders(1)
 		leader := c.getHost(1)
-		attestRead := func(groupID uint32, done func(error)) {
-			require.True(t, leader.TryAttestedRead(groupID, c.getHost(2).AttestTerm(groupID), done))
-		}
 		measureRead := func(confirm func(uint32, func(error)), groupID uint32) time.Duration {
 			return c.measureDuringApply(groupID, func() error {
 				// The first of these starts a round, so the next round holds reads of both kinds.
@@ -47,10 +44,10 @@ func TestRowReadDoesNotWaitForTheApplier(t *testing.T) {
 			})
 		}
 		require.LessOrEqual(t, measureRead(leader.ConfirmRowRead, laggingGroupID), 4*networkDelay)
-		require.Zero(t, measureRead(attestRead, laggingGroupID))
+		require.True(t, leader.AllowsProvisionalRead(laggingGroupID))
 		require.Greater(t, measureRead(leader.ConfirmRead, laggingGroupID), slowApplyDuration/2)
 		require.Greater(t, measureRead(leader.ConfirmRowRead, promptGroupID), slowApplyDuration/2)
-		require.Greater(t, measureRead(attestRead, promptGroupID), slowApplyDuration/2)
+		require.False(t, leader.AllowsProvisionalRead(promptGroupID))
 	})
 }
 
@@ -66,8 +63,7 @@ func TestRowReadWaitsForEntriesOfEarlierTerms(t *testing.T) {
 			c.getHost(1).TransferLeadership(groupID, 2)
 			return successor.getElectedGroup(groupID) != nil
 		})
-		require.False(t, successor.TryAttestedRead(groupID, c.getHost(3).AttestTerm(groupID), func(error) {}))
-		require.False(t, successor.TryProvisionalRead(groupID, func(error) {}))
+		require.False(t, successor.AllowsProvisionalRead(groupID))
 		require.NoError(t, c.readAfter(successor.ConfirmRowRead, successor, groupID))
 	})
 }

@@ -90,6 +90,18 @@ func (h *Host) ConfirmRead(groupID uint32, done func(err error)) { h.queueRead(g
 // of rows, in a group that only its leader reads. In any other group it equals ConfirmRead.
 func (h *Host) ConfirmRowRead(groupID uint32, done func(err error)) { h.queueRead(groupID, true, done) }
 
+// AllowsProvisionalRead reports whether this host is the established leader of a group whose reads need a round.
+// Rows that the caller then reads are valid only if a ConfirmRowRead that it starts afterwards succeeds within the
+// same leadership. It is false unless Options.AllowsFollowerLag selects the group. docs/reads.md has the proof.
+func (h *Host) AllowsProvisionalRead(groupID uint32) bool {
+	g := h.getGroup(groupID)
+	if (g == nil) || !g.allowsFollowerLag {
+		return false
+	}
+	batch := readBatch{group: g, view: g.view.Load()}
+	return batch.view.isLeader && (g.announcedTerm.Load() == batch.view.term) && !batch.isConfirmed()
+}
+
 func (h *Host) queueRead(groupID uint32, isRowRead bool, done func(err error)) {
 	g := h.getElectedGroup(groupID)
 	if g == nil {

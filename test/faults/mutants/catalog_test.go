@@ -66,13 +66,13 @@ var mutants = []mutant{
 		},
 	},
 	{
-		name:             "attestation-check",
+		name:             "forwarded-confirmation",
 		faultKinds:       "depose-leader",
 		simulatedFlags:   []string{"-duration=4m"},
 		expectedPromises: []history.Promise{history.Linearizability},
 		substitutions: []substitution{{
-			"internal/metadata/multiraft/attestation.go",
-			"return attestation.Term == batch.view.term && batch.isConfirmed()", "return true",
+			"internal/metadata/lookup_call.go", "s.forwarding.receivedBatchCount.Add(1)",
+			"if s.host.AllowsProvisionalRead(state.id) { c.readRows(nil); return }",
 		}},
 	},
 	{
