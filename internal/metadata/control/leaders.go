@@ -16,10 +16,15 @@ const (
 	minAdoptionGainPercent = 10
 )
 
+// countCostDivisor makes a server's number of groups count a sixteenth as much as its load. Without that cost, a
+// server that returns gets all the light groups, and with them most of the requests once other keys are hot.
+const countCostDivisor = 16
+
 // leaderPlacement assigns groups to preferred leaders for given rates. It does not modify the groups.
 //
-// Every move lowers the sum of the squared loads, so a placement settles while its rates are constant. The map holds
-// the rates, and they are replaced only for a clear gain. So neither noise nor a new control leader moves a leader.
+// A placement costs the sum of the servers' squared loads, plus countCost times that of their squared group counts.
+// Every move lowers that cost, so a placement settles while its rates are constant. The map holds the rates, and
+// they are replaced only for a clear gain. So neither noise nor a new control leader moves a leader.
 type leaderPlacement struct {
 	// groups is ordered by rate, so that a server gives away its other groups before a hot one.
 	groups []*protocol.Group
@@ -32,6 +37,9 @@ type leaderPlacement struct {
 	// leaderIDs maps a group ID to a node ID, and loads a node ID to the sum of its groups' weights.
 	leaderIDs map[uint32]uint32
 	loads     map[uint32]int64
+	// groupCounts holds the number of led groups by node ID.
+	groupCounts map[uint32]int64
+	countCost   float64
 }
 
 func (b *balancer) newLeaderPlacement(reports map[uint32]*protocol.GroupReport, rates shardRates) *leaderPlacement {
@@ -39,14 +47,17 @@ func (b *balancer) newLeaderPlacement(reports map[uint32]*protocol.GroupReport, 
 		groups: slices.Clone(b.Groups), eligibleNodeIDs: map[uint32][]uint32{}, rates: rates,
 		meanNodeRate: rates.sumRates() / int64(max(len(b.candidates), 1)),
 		baseWeight:   1 + rates.sumRates()/int64(10*len(b.Groups)),
-		leaderIDs:    map[uint32]uint32{}, loads: map[uint32]int64{},
+		leaderIDs:    map[uint32]uint32{}, loads: map[uint32]int64{}, groupCounts: map[uint32]int64{},
 	}
+	meanGroupRate := float64(rates.sumRates()) / float64(len(b.Groups))
+	p.countCost = meanGroupRate * meanGroupRate / countCostDivisor
 	slices.SortStableFunc(p.groups, func(x, y *protocol.Group) int {
 		return cmp.Compare(p.getWeight(x), p.getWeight(y))
 	})
 	for _, group := range p.groups {
 		p.leaderIDs[group.Id] = group.PreferredLeaderNodeId
 		p.loads[group.PreferredLeaderNodeId] += p.getWeight(group)
+		p.groupCounts[group.PreferredLeaderNodeId]++
 	}
 	for _, group := range slices.Backward(p.groups) {
 		report := reports[group.Id]
@@ -71,24 +82,33 @@ func (p *leaderPlacement) getWeight(group *protocol.Group) int64 {
 	return p.baseWeight + p.rates.getRate(group.Id)
 }
 
-// chooseLeader returns the least loaded eligible node, or the present leader if none is eligible.
+// chooseLeader returns the eligible node with the least cost, or the present leader if none is eligible.
 func (p *leaderPlacement) chooseLeader(group *protocol.Group) uint32 {
 	nodeIDs := p.eligibleNodeIDs[group.Id]
 	if len(nodeIDs) == 0 {
 		return p.leaderIDs[group.Id]
 	}
-	return slices.MinFunc(nodeIDs, func(x, y uint32) int { return cmp.Compare(p.loads[x], p.loads[y]) })
+	return slices.MaxFunc(nodeIDs, func(x, y uint32) int {
+		return cmp.Compare(p.computeMargin(group, x), p.computeMargin(group, y))
+	})
 }
 
 func (p *leaderPlacement) moveLeader(group *protocol.Group, nodeID uint32) {
 	p.loads[p.leaderIDs[group.Id]] -= p.getWeight(group)
+	p.groupCounts[p.leaderIDs[group.Id]]--
 	p.leaderIDs[group.Id] = nodeID
+	p.groupCounts[nodeID]++
 	p.loads[nodeID] += p.getWeight(group)
 }
 
-// computeMargin returns by how much nodeID, once it led the group, would stay below the present leader's load.
+// computeMargin returns by how much nodeID, once it led the group, would stay below the present leader's load,
+// corrected for their group counts. The move lowers the placement's cost by twice the group's weight times that.
 func (p *leaderPlacement) computeMargin(group *protocol.Group, nodeID uint32) int64 {
-	return p.loads[p.leaderIDs[group.Id]] - p.loads[nodeID] - p.getWeight(group)
+	leaderID := p.leaderIDs[group.Id]
+	weight := p.getWeight(group)
+	loadMargin := p.loads[leaderID] - p.loads[nodeID] - weight
+	countMargin := p.groupCounts[leaderID] - p.groupCounts[nodeID] - 1
+	return loadMargin + int64(p.countCost*float64(countMargin)/float64(weight))
 }
 
 // levelLoads moves leaders until no single move gains enough. It returns the largest decrease of the nth highest

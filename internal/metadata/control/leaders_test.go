@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -113,4 +114,23 @@ func TestSustainedLoadReducesThePeersOfAnAddedServer(t *testing.T) {
 	m.runUntilStable()
 	require.Less(t, m.measureMaxPeerCount(), 16)
 	m.requireFullyReplicated()
+}
+
+func TestReturnedServerLeadsItsShareOfLoadAndOfGroups(t *testing.T) {
+	for seed := range uint64(3) {
+		m := newRaftModel(t, newTestSettings(256), "", "", "")
+		m.load.rates = newPeakRates(seed)
+		m.runUntilStable()
+		m.silences[2] = 0
+		m.runRounds(10)
+		delete(m.silences, 2)
+		m.runUntilStable()
+		groupCounts := map[uint32]int{}
+		for _, group := range m.Groups() {
+			groupCounts[group.PreferredLeaderNodeId]++
+		}
+		t.Logf("groups by node: %v; imbalance: %.2f", groupCounts, m.measureImbalance())
+		assert.Less(t, slices.Max(slices.Collect(maps.Values(groupCounts))), 120)
+		assert.Less(t, m.measureImbalance(), 1.1)
+	}
 }
