@@ -110,6 +110,17 @@ var mutants = []mutant{
 		substitutions:    []substitution{{"internal/storage/segment/committer.go", "\t\terr = c.file.SyncData()\n", ""}},
 	},
 	{
+		name:             "leader-fsync",
+		faultKinds:       "total-power-loss,slow-disk",
+		simulatedFlags:   []string{"-duration=2m"},
+		expectedPromises: []history.Promise{history.Linearizability, history.ExactlyOnce, history.Durability},
+		// A leader counts its own copy of an entry toward the quorum before that copy is durable.
+		substitutions: []substitution{{
+			"internal/metadata/multiraft/loop.go", "responses = responses[:lastIndex]",
+			"l.releaseWaiter(syncWaiter{group: g, node: g.node, messages: responses[:lastIndex]}); return",
+		}},
+	},
+	{
 		name:             "checksum-verification",
 		faultKinds:       "flipped-bits",
 		simulatedFlags:   []string{"-duration=4m"},
