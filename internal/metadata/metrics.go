@@ -57,6 +57,9 @@ func (s *Server) registerMetrics() {
 	s.metrics.watchScannedRows = factory.NewCounter(prometheus.CounterOpts{
 		Name: prefix + "watch_scanned_rows_total", Help: "Rows read for watchers that the change log did not cover.",
 	})
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: prefix + "listing_skipped_rows_total", Help: "Deleted rows that listings stepped over, in long runs.",
+	}, func() float64 { return float64(s.tombstones.GetSkippedRowCount()) })
 	addShardGauge := func(name, help string, getValue func(*shard.Stats) uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() (sum float64) {
 			for _, state := range s.shards {

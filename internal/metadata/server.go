@@ -25,6 +25,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/metadata/membership"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/metadata/repair"
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -103,6 +104,7 @@ type Server struct {
 	waiterCount     atomic.Int64
 	deleteSlots     *semaphore.Weighted
 	deletingDiskIDs sync.Map
+	tombstones      shard.TombstoneRanges
 	delays          delayHistory
 }
 
@@ -193,6 +195,7 @@ func (s *Server) run() error {
 		s.workers.Go(s.runLookupWorker)
 	}
 	s.workers.Go(s.runMaintenance)
+	s.workers.Go(s.runListingCompactions)
 	s.workers.Go(s.runSessionReplication)
 	s.startLookupForwarding()
 	s.registerHandlers()

@@ -71,7 +71,7 @@ func (s *Server) newStateMachine(groupID uint32, genesis *protocol.ClusterMap) m
 	cachedRowCount := int(cmp.Or(s.options.CacheBytes, multiraft.DefaultBlockCacheBytes) / 2 / shard.MaxCachedRowBytes)
 	recorder := &changeRecorder{state: state, changeLog: s.changeLog}
 	recorder.Shard = shard.New(groupID, shard.Options{
-		KeyPrefix: multiraft.KeyPrefix(groupID), OnKeysChanged: recorder.recordKeys,
+		KeyPrefix: multiraft.KeyPrefix(groupID), OnKeysChanged: recorder.recordKeys, Tombstones: &s.tombstones,
 		CachedRowCount: cachedRowCount / s.getShardCount(genesis),
 		GetBucket:      func(bucketID uint32) *protocol.Bucket { return s.options.Router.View().Bucket(bucketID) },
 	})

@@ -1,6 +1,7 @@
 package metadata_test
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -100,5 +101,42 @@ func TestUploadsAreListedInOrderAcrossShards(t *testing.T) {
 			isTruncated = page.IsTruncated
 		}
 		require.Equal(t, expected, listed)
+	})
+}
+
+func TestListingStopsSteppingOverDeletedRows(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.Settings.ShardCount = 2 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		const keyCount = 2000
+		for index := range keyCount {
+			key := fmt.Sprintf("key-%04d", index)
+			f.putObject(key, 1)
+			if index != keyCount/2 {
+				_, err := f.store.Delete(t.Context(), bucketName, key, client.DeleteOptions{})
+				require.NoError(t, err)
+			}
+		}
+		countSkippedRows := func() (count float64) {
+			for _, node := range f.listMetadataNodes() {
+				count += f.readMetric(node, "cpstore_metadata_listing_skipped_rows_total")
+			}
+			return count
+		}
+		measureListing := func() (skippedRowCount int) {
+			previousCount := countSkippedRows()
+			var keys []string
+			for entry, err := range f.store.List(t.Context(), bucketName, client.ListOptions{}) {
+				require.NoError(t, err)
+				keys = append(keys, entry.Key)
+			}
+			require.Equal(t, []string{"key-1000"}, keys)
+			return int(countSkippedRows() - previousCount)
+		}
+		require.GreaterOrEqual(t, measureListing(), keyCount-1)
+		for range 120 {
+			measureListing()
+		}
+		time.Sleep(15 * time.Second)
+		require.Zero(t, measureListing())
 	})
 }

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"time"
 
@@ -18,21 +19,42 @@ const (
 	stepMemTableCount = 8
 )
 
+// wholeKeySpace is one range without bounds.
+var wholeKeySpace = []pebble.KeyRange{{}}
+
+// CompactRanges removes the tombstones in ranges, unless the disk lacks the space. It blocks for the compactions,
+// and returns early once ctx ends.
+func (h *Host) CompactRanges(ctx context.Context, ranges []pebble.KeyRange) {
+	isRunning := h.beginTask()
+	if !isRunning {
+		return
+	}
+	defer h.tasks.Done()
+	h.compactInSteps(ranges, func() bool {
+		space := h.GetSpace()
+		return (ctx.Err() == nil) && (!space.IsFull() || space.canCompact)
+	})
+}
+
 // compactWhileFull returns the space of deleted rows, until the host closes. Pebble would compact only after
 // further writes, which are being refused.
 func (h *Host) compactWhileFull() {
 	for async.Sleep(h.ctx, compactionPassInterval) == nil {
-		h.compactInSteps(func() bool {
+		h.compactInSteps(wholeKeySpace, func() bool {
 			space := h.GetSpace()
 			return space.IsFull() && space.canCompact
 		})
 	}
 }
 
-// compactInSteps compacts the database in half of the time, for as long as mayContinue holds. Pebble does not limit
+// compactInSteps compacts ranges in half of the time, for as long as mayContinue holds. Pebble does not limit
 // a manual compaction, and keeps its input until it has written all of its output, so each step covers few tables.
-func (h *Host) compactInSteps(mayContinue func() bool) {
-	if !mayContinue() || (h.flushDatabase() != nil) {
+func (h *Host) compactInSteps(ranges []pebble.KeyRange, mayContinue func() bool) {
+	if !mayContinue() {
+		return
+	}
+	err := h.flushDatabase()
+	if err != nil {
 		return
 	}
 	levels, err := h.db.SSTables()
@@ -40,7 +62,7 @@ func (h *Host) compactInSteps(mayContinue func() bool) {
 		return
 	}
 	stepBytes := uint64(stepMemTableCount * h.options.Sizes.MemTableBytes)
-	for _, step := range splitKeySpace(slices.Concat(levels...), stepBytes) {
+	for _, step := range intersectRanges(splitKeySpace(slices.Concat(levels...), stepBytes), ranges) {
 		startTime := time.Now()
 		// An I/O error also reaches the event listener, which fails the host.
 		_ = h.db.Compact(h.ctx, step.Start, step.End, false)
@@ -49,6 +71,24 @@ func (h *Host) compactInSteps(mayContinue func() bool) {
 			return
 		}
 	}
+}
+
+// intersectRanges returns the parts of steps that lie in one of ranges. A nil End of a range is no bound.
+func intersectRanges(steps, ranges []pebble.KeyRange) (parts []pebble.KeyRange) {
+	for _, bounds := range ranges {
+		for _, part := range steps {
+			if bytes.Compare(part.Start, bounds.Start) < 0 {
+				part.Start = bounds.Start
+			}
+			if (bounds.End != nil) && (bytes.Compare(part.End, bounds.End) > 0) {
+				part.End = bounds.End
+			}
+			if bytes.Compare(part.Start, part.End) < 0 {
+				parts = append(parts, part)
+			}
+		}
+	}
+	return parts
 }
 
 // splitKeySpace returns consecutive ranges that cover tables. The tables that end in one have about stepBytes.

@@ -35,7 +35,7 @@ func TestCompactionOfALargeGroupFitsTheReserve(t *testing.T) {
 			return int64(usage.UsedBytes)
 		}
 		compactAll := func() {
-			host.compactInSteps(func() bool {
+			host.compactInSteps(wholeKeySpace, func() bool {
 				synctest.Wait() // Pebble deletes a compaction's input in the background.
 				return true
 			})

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -15,7 +14,7 @@ import (
 // unpositioned. Its results are complete only if Close returns nil.
 type ObjectIterator struct {
 	reader
-	iterator *pebble.Iterator
+	iterator *listingIterator
 	bucket   rowKey
 }
 
@@ -25,9 +24,10 @@ func (s *Shard) NewObjectIterator(db *pebble.DB, bucketID uint32, prefix string)
 	if _, err := s.checkQueriedBucket(bucketID); err != nil {
 		return nil, err
 	}
-	start := i.makeVersionKey(bucketID, prefix)
-	if i.iterator = i.openIterator(start, start.computeEnd()); i.err != nil {
-		return nil, i.err
+	var err error
+	i.iterator, err = s.newListingIterator(db, i.makeVersionKey(bucketID, prefix))
+	if err != nil {
+		return nil, err
 	}
 	return i, nil
 }
@@ -66,13 +66,19 @@ func (s *Shard) ListUploads(db *pebble.DB, request *protocol.ListUploadsRequest)
 		}
 		prefix := r.makeKey(tableUploads).addUint32(request.BucketId).addEscaped(request.Prefix)
 		start := r.makeUploadKey(request.BucketId, request.AfterKey, request.AfterUploadId).computeEnd()
-		if bytes.Compare(start, prefix) < 0 {
-			start = prefix
+		iterator, err := s.newListingIterator(db, prefix)
+		if err != nil {
+			return nil, err
 		}
+		defer func() { r.recordError(iterator.Close()) }()
 		response := &protocol.ListUploadsResponse{}
-		for key, value := range r.scanRange(start, prefix.computeEnd()) {
+		for isValid := iterator.SeekGE(start); isValid; isValid = iterator.NextPrefix() {
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return nil, err
+			}
 			upload := &row.Upload{}
-			if !r.decodeRow(key, value, upload) || (upload.ContentId < deletionIndex) {
+			if !r.decodeRow(iterator.Key(), value, upload) || (upload.ContentId < deletionIndex) {
 				continue
 			}
 			if !upload.Upload.IsMultipart && !request.IncludesPuts {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"sync/atomic"
@@ -36,6 +37,8 @@ type Options struct {
 	// GetBucket returns a bucket's record in the server's map, or nil. Queries about a bucket require it;
 	// Apply never calls it.
 	GetBucket func(bucketID uint32) *protocol.Bucket
+	// Tombstones, if set, receives the ranges in which listings step over deleted rows. Shards may share it.
+	Tombstones *TombstoneRanges
 }
 
 // Stats is the state of a shard at its last Publish. Its maps are read-only.
@@ -76,6 +79,7 @@ type Shard struct {
 	published       atomic.Pointer[Stats]
 	rows            atomic.Pointer[rowCache]
 	scannedRowCount atomic.Int64
+	tombstones      *TombstoneRanges
 
 	// The remaining fields cache rows, and include entries that are not yet published.
 	state   *row.State
@@ -97,6 +101,7 @@ func New(groupID uint32, options Options) *Shard {
 	s := &Shard{
 		id: groupID, keyPrefix: options.KeyPrefix, cachedRowCount: options.CachedRowCount,
 		onKeysChanged: options.OnKeysChanged, getBucket: options.GetBucket,
+		tombstones: cmp.Or(options.Tombstones, &TombstoneRanges{}),
 	}
 	s.published.Store(&Stats{})
 	s.rows.Store(newRowCache(0))
