@@ -159,7 +159,6 @@ func (s *Server) openHost(directory string, getGenesis func() *protocol.ClusterM
 		FS: s.options.FS, Directory: directory, ClusterID: s.options.ClusterID, Transport: s.transport,
 		NewStateMachine:   func(groupID uint32) multiraft.StateMachine { return s.newStateMachine(groupID, getGenesis()) },
 		AllowsFollowerLag: func(groupID uint32) bool { return groupID != protocol.ControlGroupID },
-		GetRoundTripTime:  s.transport.pool.GetMinRoundTripTime,
 		OnLeaderChange:    s.handleLeaderChange,
 		Logger:            s.options.Logger, Registerer: s.options.Registerer,
 	})

@@ -18,7 +18,7 @@ type raftTransport struct {
 
 func (t raftTransport) Send(nodeID uint32, batch []byte) {
 	if node := t.router.View().Node(nodeID); node != nil {
-		t.pool.SendPaced(t.router.GetAddress(node), protocol.Method_RAFT_MESSAGES, batch)
+		t.pool.SendWithProbe(t.router.GetAddress(node), protocol.Method_RAFT_MESSAGES, batch)
 	}
 }
 

@@ -30,8 +30,8 @@ type peer struct {
 	// connections holds the regular connection and then the bulk ones, each nil or possibly still connecting.
 	connections [1 + maxBulkConnections]atomic.Pointer[clientConnection]
 	// isDown means that the last dial failed or the last connection timed out.
-	isDown atomic.Bool
-	pacer  pacer
+	isDown     atomic.Bool
+	roundTrips roundTripMeter
 
 	mutex          sync.Mutex
 	dialError      error

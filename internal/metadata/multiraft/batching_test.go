@@ -77,25 +77,17 @@ func TestReadDoesNotWaitForThePreviousRound(t *testing.T) {
 	})
 }
 
-func TestBusyHostSpacesItsLogWrites(t *testing.T) {
+func TestBusyLeaderBatchesItsProposals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const duration = 2 * tickInterval
 		c := startCluster(t, 3, 3, 2)
 		c.moveLeaders(1)
-		c.waitUntil("node 2 leads group 1", func() bool {
-			c.getHost(1).TransferLeadership(1, 2)
-			return c.findLeader(1) == 2
-		})
-		propose := func() error {
-			groupID := rand.Uint32N(2)
-			return c.propose(c.getHost(groupID+1), groupID, 0)
-		}
-		c.runOpenLoop(duration, propose)
-		syncCount := c.getHost(3).SyncCount()
+		propose := func() error { return c.propose(c.getHost(1), rand.Uint32N(2), 0) }
+		syncCount := c.getHost(1).SyncCount()
 		latencies := c.runOpenLoop(duration, propose)
-		maxSyncCount := uint64((duration+slices.Max(latencies))/networkDelay) + 2
-		require.LessOrEqual(t, c.getHost(3).SyncCount()-syncCount, maxSyncCount)
-		// The proposal window and the follower's log write each add at most one interval to the round trip.
-		require.LessOrEqual(t, latencies[len(latencies)/2], 4*networkDelay)
+		maxSyncCount := uint64(duration/proposalWindow) + 2*windowMinPendingCount
+		require.LessOrEqual(t, c.getHost(1).SyncCount()-syncCount, maxSyncCount)
+		// Only the proposal window adds to the round trip.
+		require.LessOrEqual(t, slices.Max(latencies), 2*networkDelay+proposalWindow)
 	})
 }

@@ -170,7 +170,6 @@ func (c *testCluster) openHost(nodeID uint32) (*Host, error) {
 	sizes.SegmentBytes, sizes.MaxLogBytes = 8<<10, 64<<10
 	return Open(Options{
 		FS: fileSystem, Directory: "data/raft", ClusterID: "test", Transport: testTransport{c, nodeID}, NewStateMachine: newSequenceMachine, Sizes: sizes,
-		GetRoundTripTime:  func() time.Duration { return 2 * networkDelay },
 		AllowsFollowerLag: func(groupID uint32) bool { return groupID%2 == 1 },
 	})
 }

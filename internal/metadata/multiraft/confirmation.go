@@ -8,6 +8,13 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+// On a slow network, up to overlappingRoundCount evenly spaced rounds are in flight, so that a read does not wait for
+// the previous one. On a fast one, a round follows the previous one's response. See journal/metadata-mechanisms.md.
+const (
+	overlappingRoundCount = 4
+	minOverlapDelay       = 500 * time.Microsecond
+)
+
 // A round asks each peer once whether this host still leads the groups that have
 // pending reads. It gives the guarantee of Raft's ReadIndex: a quorum had not
 // entered a higher term at some moment after the reads arrived.
@@ -24,9 +31,10 @@ type confirmationState struct {
 	lastRoundID uint64
 	rounds      map[uint64]*round
 	// isAwaitingResponse holds back the next round until the last one gets a response, a tick passes, or
-	// readTracker.overlapNanoseconds have passed since lastStartTime.
+	// overlapDelay has passed since lastStartTime.
 	isAwaitingResponse bool
 	lastStartTime      time.Time
+	overlapDelay       time.Duration
 	requests           map[uint32]*confirmRequest
 }
 
@@ -47,8 +55,7 @@ func (batch *readBatch) isConfirmed() bool {
 // never joins a round that was already sent. The caller holds the mutex.
 func (r *readTracker) startRound() {
 	c := &r.confirmation
-	overlapDelay := time.Duration(r.overlapNanoseconds.Load())
-	isHeld := c.isAwaitingResponse && ((overlapDelay == 0) || (time.Since(c.lastStartTime) < overlapDelay))
+	isHeld := c.isAwaitingResponse && (time.Since(c.lastStartTime) < max(c.overlapDelay, minOverlapDelay))
 	if isHeld || (len(r.queuedGroups) == 0) {
 		return
 	}
@@ -146,7 +153,9 @@ func (r *readTracker) receiveResponse(nodeID uint32, body []byte) error {
 	r.mutex.Lock()
 	if round := r.confirmation.rounds[roundID]; round != nil && incarnation == r.host.incarnation {
 		if !round.startTime.IsZero() {
-			r.host.metrics.roundSeconds.Observe(time.Since(round.startTime).Seconds())
+			latency := time.Since(round.startTime)
+			r.confirmation.overlapDelay = latency / overlappingRoundCount
+			r.host.metrics.roundSeconds.Observe(latency.Seconds())
 			r.latency.recordSample(round.startTime, r.host.tickCount.Load())
 			round.startTime = time.Time{}
 		}

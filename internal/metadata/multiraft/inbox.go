@@ -72,13 +72,13 @@ func (i *inbox) isHoldingProposals() bool {
 	return i.isWindowOpen && len(i.events.proposals) < windowProposalCount
 }
 
-// openWindow holds the proposals that arrive during the next duration.
-func (i *inbox) openWindow(duration time.Duration) {
+// openWindow holds the proposals that arrive during the next proposalWindow.
+func (i *inbox) openWindow() {
 	i.add(false, func(*events) { i.isWindowOpen = true })
 	if i.windowTimer == nil {
-		i.windowTimer = time.AfterFunc(duration, func() { i.add(true, func(*events) { i.isWindowOpen = false }) })
+		i.windowTimer = time.AfterFunc(proposalWindow, func() { i.add(true, func(*events) { i.isWindowOpen = false }) })
 	} else {
-		i.windowTimer.Reset(duration)
+		i.windowTimer.Reset(proposalWindow)
 	}
 }
 

@@ -34,7 +34,6 @@ type eventLoop struct {
 
 	reportedLogBytes  int64
 	handOverEndTick   int64
-	batching          batchingState
 	truncation        truncationState
 	snapshotAdmission snapshotAdmission
 }
@@ -90,7 +89,7 @@ func (l *eventLoop) runUntilStopped() (err error) {
 func (l *eventLoop) processEvents() {
 	l.host.inbox.swap(&l.events, false)
 	if len(l.events.proposals) > 0 && l.host.pendingProposalCount.Load() >= windowMinPendingCount {
-		l.host.inbox.openWindow(max(proposalWindow, l.batching.interval))
+		l.host.inbox.openWindow()
 	}
 	for _, p := range l.events.proposals {
 		p.group.queuedProposals = append(p.group.queuedProposals, p)
@@ -217,7 +216,6 @@ func (l *eventLoop) processReady(g *group, isProposing bool) {
 		g.assertSave(hardState, ready.Entries)
 	}
 	g.log.Save(hardState, ready.Entries)
-	l.batching.entryCount += len(ready.Entries)
 	if isProposing {
 		g.recordProposals(hardState.Term)
 	}
@@ -314,11 +312,6 @@ func (l *eventLoop) startWrite() {
 	if l.isWriting || l.log.UnsealedBytes() == 0 || l.host.nodeID.Load() == 0 && len(l.unsealedWaiters) == 0 {
 		return
 	}
-	isPostponed := l.postponeWrite()
-	if isPostponed {
-		return
-	}
-	l.batching.writeStartTime = time.Now()
 	l.recordWitnessedCounts()
 	l.isWriting, l.writeStartTick = true, l.tickCount
 	l.writingWaiters, l.unsealedWaiters = l.unsealedWaiters, l.writingWaiters
@@ -374,7 +367,6 @@ func (l *eventLoop) tick() {
 	}
 	l.tickCount++
 	l.host.tickCount.Store(l.tickCount)
-	l.updateBatching()
 	havePeersChanged := l.tickPeers()
 	l.publishFullNodes()
 	for _, g := range *l.host.groups.Load() {

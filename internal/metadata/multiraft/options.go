@@ -105,11 +105,9 @@ type Options struct {
 	// AllowsFollowerLag, if set, selects the groups whose state only the leader reads. Their
 	// followers apply entries in runs, up to 500 ms after the leader instead of 100 ms.
 	AllowsFollowerLag func(groupID uint32) bool
-	// GetRoundTripTime, if set, returns that of the nearest peer, or 0. It sets the size of batches, and must not block.
-	GetRoundTripTime func() time.Duration
-	Logger           *slog.Logger
-	Registerer       prometheus.Registerer
-	Sizes            Sizes
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
+	Sizes             Sizes
 }
 
 func (o *Options) setDefaults() {
@@ -121,9 +119,6 @@ func (o *Options) setDefaults() {
 	o.Sizes.ComparedRangeBytes = cmp.Or(o.Sizes.ComparedRangeBytes, 1<<20)
 	if o.AllowsFollowerLag == nil {
 		o.AllowsFollowerLag = func(uint32) bool { return false }
-	}
-	if o.GetRoundTripTime == nil {
-		o.GetRoundTripTime = func() time.Duration { return 0 }
 	}
 	if o.OnLeaderChange == nil {
 		o.OnLeaderChange = func(uint32, bool) {}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -60,8 +59,6 @@ type readTracker struct {
 	host    *Host
 	chunks  chan []completion
 	latency roundLatency
-	// overlapNanoseconds, unless 0, is the age from which an unanswered round no longer holds back the next one.
-	overlapNanoseconds atomic.Int64
 
 	mutex        sync.Mutex
 	isStopped    bool

@@ -1,0 +1,94 @@
+package rpc
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	// probeInterval is below the heartbeat interval of multiraft, so an idle link is probed with each heartbeat.
+	probeInterval      = 40 * time.Millisecond
+	maxRoundTripSample = time.Second
+	// The moving average gives its newest sample a weight of 1/roundTripSampleCount.
+	roundTripSampleCount = 8
+)
+
+// SendWithProbe is Send for a stream of batches that also measures the link. The handler's message is a
+// RoundTripProbe. There is no result unless the server sends batches back and both ends call ReceiveProbe.
+func (p *Pool) SendWithProbe(address string, method protocol.Method, batch []byte) {
+	probe := p.getPeer(address).roundTrips.takeProbe()
+	p.Send(address, Request{Method: method, Message: probe, Payload: [][]byte{batch}})
+}
+
+// ReceiveProbe takes a non-empty probe that came with a batch from the server at address.
+func (p *Pool) ReceiveProbe(address string, probe *protocol.RoundTripProbe) {
+	p.getPeer(address).roundTrips.receiveProbe(probe)
+}
+
+// GetMinRoundTripTime returns the least round-trip time among the servers that have recently answered a probe, or 0.
+// If even that one is long, the cause is this process or its network link.
+func (p *Pool) GetMinRoundTripTime() time.Duration {
+	var roundTripTimes []time.Duration
+	for _, value := range p.peers.Range {
+		meter := &value.(*peer).roundTrips
+		meter.mutex.Lock()
+		if time.Since(meter.sampleTime) < 2*maxRoundTripSample {
+			roundTripTimes = append(roundTripTimes, meter.roundTripTime)
+		}
+		meter.mutex.Unlock()
+	}
+	if len(roundTripTimes) == 0 {
+		return 0
+	}
+	return slices.Min(roundTripTimes)
+}
+
+// roundTripMeter measures the round-trip time to one peer with probes on one-way requests. It needs no common clock.
+type roundTripMeter struct {
+	mutex sync.Mutex
+	// startTime is the origin of RoundTripProbe.clock_ns. It is zero until the first probe is sent.
+	startTime time.Time
+	// roundTripTime is a moving average, as of sampleTime. It stays 0 for a peer that answers no probe.
+	roundTripTime time.Duration
+	sampleTime    time.Time
+	// peerStartTime is the peer's startTime plus the one-way delay. It is zero until a probe arrives.
+	peerStartTime time.Time
+	probeTime     time.Time
+}
+
+// takeProbe returns a probe if one is due, and otherwise nil.
+func (m *roundTripMeter) takeProbe() *protocol.RoundTripProbe {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(m.probeTime) < probeInterval {
+		return nil
+	}
+	if m.startTime.IsZero() {
+		m.startTime = now.Add(-time.Nanosecond) // A clock_ns of 0 means that there is no probe.
+	}
+	m.probeTime = now
+	probe := &protocol.RoundTripProbe{ClockNs: now.Sub(m.startTime).Nanoseconds()}
+	if !m.peerStartTime.IsZero() {
+		probe.EchoNs = now.Sub(m.peerStartTime).Nanoseconds()
+	}
+	return probe
+}
+
+// receiveProbe updates the round-trip time. Samples are clamped, which also bounds the effect of a pause and of an
+// echo of the previous process's clock.
+func (m *roundTripMeter) receiveProbe(probe *protocol.RoundTripProbe) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := time.Now()
+	m.peerStartTime = now.Add(-time.Duration(probe.ClockNs))
+	if probe.EchoNs != 0 {
+		sample := now.Sub(m.startTime) - time.Duration(probe.EchoNs)
+		sample = min(max(sample, 0), maxRoundTripSample)
+		m.sampleTime = now
+		m.roundTripTime += (sample - m.roundTripTime) / roundTripSampleCount
+	}
+}

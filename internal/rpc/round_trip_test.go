@@ -1,0 +1,30 @@
+package rpc
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestProbesMeasureTheRoundTripWithoutACommonClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outgoingDelay, incomingDelay = time.Millisecond, 3 * time.Millisecond
+		var local, remote roundTripMeter
+		require.NotNil(t, local.takeProbe())
+		require.Nil(t, local.takeProbe(), "a second probe within probeInterval")
+		time.Sleep(time.Hour) // The two clocks have different origins.
+		sendProbe := func(sender, receiver *roundTripMeter, delay time.Duration) {
+			probe := sender.takeProbe()
+			time.Sleep(delay)
+			receiver.receiveProbe(probe)
+			time.Sleep(probeInterval)
+		}
+		for range 100 {
+			sendProbe(&local, &remote, outgoingDelay)
+			sendProbe(&remote, &local, incomingDelay)
+		}
+		require.InEpsilon(t, outgoingDelay+incomingDelay, local.roundTripTime, 0.01)
+	})
+}
