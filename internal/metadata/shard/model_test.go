@@ -156,6 +156,8 @@ func (m *model) applyImmutability(command *protocol.Command) (isAccepted bool) {
 		m.requiredContents[command.Key] = describeContent(object)
 	case !m.isWriteOnce:
 		delete(m.requiredContents, command.Key)
+	case isProtected && (m.revision < protocol.Revision2):
+		m.requiredContents[command.Key] = "unknown" // Such a tombstone identifies no content.
 	}
 	return true
 }
