@@ -1,6 +1,3 @@
-// Package multiraft runs many Raft groups in one process. The groups share one
-// log, one Pebble database and one message batch per peer. The formats are
-// specified in docs/formats/raft.md.
 package multiraft
 
 import (
