@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"sync"
 	"testing"
 	"time"
 
@@ -53,19 +54,24 @@ func TestSmallGetTakesTwoRoundTrips(t *testing.T) {
 	})
 }
 
-func TestNoProvisionalReplyOnFastOrCongestedNetwork(t *testing.T) {
+func TestNoProvisionalReplyOnFastNetworkOrCongestedLeader(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		data := testutil.GenerateBytes(smallSize)
 		f.putData("key", data)
-		for _, duration := range []time.Duration{100 * time.Microsecond, 20 * time.Millisecond} {
-			f.setRoundTrip(duration)
-			f.requireContent("key", data)
-			require.Zero(t, f.countProvisionalReplies(), "round trip %s", duration)
-		}
-		f.setRoundTrip(roundTrip)
+		f.setRoundTrip(100 * time.Microsecond)
 		f.requireContent("key", data)
-		require.Zero(t, f.countProvisionalReplies(), "half a second after the congestion")
-		time.Sleep(time.Second)
+		require.Zero(t, f.countProvisionalReplies(), "on a fast network")
+
+		f.setRoundTrip(20 * time.Millisecond)
+		var stats sync.WaitGroup
+		for range 64 {
+			stats.Go(func() { _, _ = f.store.Stat(f.ctx, bucket, "key") })
+		}
+		time.Sleep(time.Millisecond)
+		f.requireContent("key", data)
+		require.Zero(t, f.countProvisionalReplies(), "behind 64 pending lookups")
+
+		stats.Wait()
 		f.requireContent("key", data)
 		require.EqualValues(t, 1, f.countProvisionalReplies())
 	})

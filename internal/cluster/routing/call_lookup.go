@@ -22,15 +22,10 @@ func (r *Router) CallLookup(
 		return nil, err
 	}
 	lookup.ForcesProvisional = ctx.Value(randomPathKey{}) != nil && rand.IntN(2) == 0
-	lookup.AcceptsProvisional = (onProvisional != nil) &&
-		(lookup.ForcesProvisional || r.provisionalBackoff.admitLookup())
+	lookup.AcceptsProvisional = onProvisional != nil
 	response := &protocol.LookupResponse{}
 	request := rpc.Request{
 		Method: protocol.Method_LOOKUP, Message: lookup, Response: response, OnProvisional: onProvisional,
-	}
-	if lookup.AcceptsProvisional {
-		timed := timeLookup(&request)
-		defer r.provisionalBackoff.recordLookup(timed)
 	}
 	if lookup.WaitMs > 0 {
 		// Thousands of waiters would otherwise each ping the leader several times a second.

@@ -48,7 +48,6 @@ type Router struct {
 	clockSample atomic.Pointer[clockSample]
 	// unrecordedAddresses holds, by store ID, the addresses of metadata servers that the map does not show yet.
 	unrecordedAddresses atomic.Pointer[map[uint64]string]
-	provisionalBackoff  provisionalBackoff
 	// prefersControlReplicas is set by PreferControlReplicas.
 	prefersControlReplicas atomic.Bool
 	// firstMapCalls holds the requests for the first map, which belong to no operation.

@@ -153,10 +153,7 @@ func (r *readTracker) receiveResponse(nodeID uint32, body []byte) error {
 	r.mutex.Lock()
 	if round := r.confirmation.rounds[roundID]; round != nil && incarnation == r.host.incarnation {
 		if !round.startTime.IsZero() {
-			latency := time.Since(round.startTime)
-			r.confirmation.overlapDelay = latency / overlappingRoundCount
-			r.host.metrics.roundSeconds.Observe(latency.Seconds())
-			r.latency.recordSample(round.startTime, r.host.tickCount.Load())
+			r.recordRoundLatency(time.Since(round.startTime))
 			round.startTime = time.Time{}
 		}
 		for decoder.HasMore() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -56,9 +57,10 @@ type completion struct {
 
 // readTracker holds the pending reads. It runs on its callers' goroutines, not on the event loop.
 type readTracker struct {
-	host    *Host
-	chunks  chan []completion
-	latency roundLatency
+	host   *Host
+	chunks chan []completion
+	// slowRoundCount counts the consecutive rounds above slowRoundLatency.
+	slowRoundCount atomic.Int64
 
 	mutex        sync.Mutex
 	isStopped    bool

@@ -1,0 +1,35 @@
+package multiraft
+
+// These hints select a lookup's path, and affect only performance. See journal/metadata-mechanisms.md.
+
+import "time"
+
+const (
+	// Rounds count as slow after minSlowRoundCount consecutive rounds above slowRoundLatency. Load on a
+	// fast network delays most rounds as much, but not all.
+	slowRoundLatency  = 400 * time.Microsecond
+	minSlowRoundCount = 64
+	// The number of pending reads is their rate times their latency, and so rises with either kind of congestion.
+	congestedReadCount = 32
+)
+
+// recordRoundLatency takes the time from the start of a round to its first response. The caller holds the mutex.
+func (r *readTracker) recordRoundLatency(latency time.Duration) {
+	r.host.metrics.roundSeconds.Observe(latency.Seconds())
+	r.confirmation.overlapDelay = latency / overlappingRoundCount
+	if latency > slowRoundLatency {
+		r.slowRoundCount.Add(1)
+	} else {
+		r.slowRoundCount.Store(0)
+	}
+}
+
+// HasSlowRounds reports whether a confirmation takes long enough that overlapping it is worth a message.
+func (h *Host) HasSlowRounds() bool { return h.reads.slowRoundCount.Load() >= minSlowRoundCount }
+
+// IsCongested reports whether so many reads are pending that this host should send no optional messages.
+func (h *Host) IsCongested() bool {
+	h.reads.mutex.Lock()
+	defer h.reads.mutex.Unlock()
+	return h.reads.pendingCount >= congestedReadCount
+}
