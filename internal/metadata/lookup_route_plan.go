@@ -24,13 +24,6 @@ const (
 	forwarderCostRate = 300
 )
 
-// A machine's replication delay rises as it approaches saturation, so a slower one counts as busier.
-const (
-	// baseDelayUs is added to each delay, so that differences between short ones are ignored.
-	baseDelayUs   = 2000
-	maxRateWeight = 2
-)
-
 // busyShard is a shard whose lookups may be routed through other servers.
 type busyShard struct {
 	id         uint32
@@ -47,20 +40,7 @@ type routePlan struct {
 	// leaderRate and peerRates, by node ID, start as they would be if this leader had no routes.
 	leaderRate float64
 	peerRates  map[uint32]float64
-	// delaysUs holds the replication delays of the leader and the peers, by node ID. It may be empty.
-	delaysUs map[uint32]uint64
-	// medianDelayUs is set by computeRoutes.
-	medianDelayUs uint64
 }
-
-// weighRate returns the rate at which the median server would be as busy as nodeID is at rate, and at least rate.
-func (p *routePlan) weighRate(nodeID uint32, rate float64) float64 {
-	// The delay grows faster than the load. The square root keeps the feedback from oscillating.
-	weight := math.Sqrt(float64(baseDelayUs+p.delaysUs[nodeID]) / float64(baseDelayUs+p.medianDelayUs))
-	return rate * min(max(weight, 1), maxRateWeight)
-}
-
-func (p *routePlan) weighLeaderRate() float64 { return p.weighRate(p.leaderNodeID, p.leaderRate) }
 
 // getMinRates returns the rates of a shard and of the leader below which nothing is routed.
 func (p *routePlan) getMinRates() (shardRate, leaderRate float64) {
@@ -73,12 +53,9 @@ func (p *routePlan) getMinRates() (shardRate, leaderRate float64) {
 // computeRoutes returns the routes by shard ID, and leaves the expected rates in p.
 // It starts with the busiest shard, whose batches are the largest.
 func (p *routePlan) computeRoutes() map[uint32]*protocol.LookupRoute {
-	if len(p.delaysUs) > 0 {
-		p.medianDelayUs = slices.Sorted(maps.Values(p.delaysUs))[(len(p.delaysUs)-1)/2]
-	}
 	meanRate := (p.leaderRate + sumRates(p.peerRates)) / float64(1+len(p.peerRates))
 	isRouting := slices.ContainsFunc(p.shards, func(shard busyShard) bool { return shard.previousRoute != nil })
-	if !isRouting && (p.weighLeaderRate() < startImbalance*meanRate) {
+	if !isRouting && (p.leaderRate < startImbalance*meanRate) {
 		return nil
 	}
 	_, minLeaderRate := p.getMinRates()
@@ -101,9 +78,9 @@ func (p *routePlan) assignShares(shard busyShard, targetRate float64) (nodeIDs [
 	shareCount := int(math.Sqrt(shard.lookupRate / forwarderCostRate))
 	shareRate := shard.lookupRate / float64(shareCount)
 	nodeIDs = slices.Repeat([]uint32{p.leaderNodeID}, shareCount)
-	for index := 0; (index < shareCount) && (p.weighLeaderRate() > targetRate); index++ {
+	for index := 0; (index < shareCount) && (p.leaderRate > targetRate); index++ {
 		nodeID := p.choosePeer(shard, shareRate)
-		if p.weighRate(nodeID, p.peerRates[nodeID]+shareRate) >= p.weighLeaderRate() {
+		if p.peerRates[nodeID]+shareRate >= p.leaderRate {
 			break
 		}
 		if !slices.Contains(nodeIDs, nodeID) {
@@ -120,7 +97,7 @@ func (p *routePlan) assignShares(shard busyShard, targetRate float64) (nodeIDs [
 // peers it prefers one that clients already use.
 func (p *routePlan) choosePeer(shard busyShard, shareRate float64) uint32 {
 	computeCost := func(nodeID uint32) float64 {
-		cost := p.weighRate(nodeID, p.peerRates[nodeID]+shareRate)
+		cost := p.peerRates[nodeID] + shareRate
 		if slices.Contains(shard.previousRoute.GetNodeIds(), nodeID) {
 			cost -= shareRate / 3
 		}

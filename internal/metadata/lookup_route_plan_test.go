@@ -74,17 +74,3 @@ func TestCongestedLeaderRoutesAtLowRates(t *testing.T) {
 		require.Len(t, plan.computeRoutes(), expectedCount)
 	}
 }
-
-func TestRoutesRelieveSlowerMachines(t *testing.T) {
-	computeRoute := func(leaderRate float64, delaysUs map[uint32]uint64) []uint32 {
-		plan := routePlan{
-			leaderNodeID: 1, shards: []busyShard{{lookupRate: 2400}},
-			leaderRate: leaderRate, peerRates: map[uint32]float64{2: 5000, 3: 5500, 4: 5600}, delaysUs: delaysUs,
-		}
-		return plan.computeRoutes()[0].GetNodeIds()
-	}
-	require.Equal(t, []uint32{2, 3}, computeRoute(9000, map[uint32]uint64{1: 4000, 2: 4000, 3: 4000, 4: 4000}))
-	require.Equal(t, []uint32{3, 4}, computeRoute(9000, map[uint32]uint64{1: 4000, 2: 9000, 3: 4000, 4: 4000}))
-	require.Equal(t, []uint32{2, 1}, computeRoute(5500, map[uint32]uint64{1: 9000, 2: 4000, 3: 4000, 4: 4000}))
-	require.Empty(t, computeRoute(5500, map[uint32]uint64{1: 900, 2: 100, 3: 100, 4: 100}), "short delays")
-}

@@ -99,9 +99,7 @@ func (s *Server) handleGetRequestRate(call *rpc.Call, request *protocol.GetReque
 	rates := s.forwarding.rates.Load()
 	forwardedRate := sumRates(rates.forwardedByLeaderID) - rates.forwardedByLeaderID[request.LeaderNodeId]
 	rate := rates.commits + rates.batches + rates.directLookups + forwardedRate
-	call.Reply(&protocol.GetRequestRateResponse{
-		RequestsPerSecond: uint32(rate), ReplicationDelayUs: s.delays.medianMicroseconds.Load(),
-	})
+	call.Reply(&protocol.GetRequestRateResponse{RequestsPerSecond: uint32(rate)})
 }
 
 // runRouteUpdates samples the server's request rates, and keeps the routes of its shards matched to them.
@@ -144,23 +142,18 @@ func (s *Server) computeRoutes(rates *requestRates, isCongested bool) map[uint32
 	if len(plan.shards) == 0 || plan.leaderRate <= minLeaderRate {
 		return nil
 	}
-	plan.peerRates = map[uint32]float64{}
-	plan.delaysUs = map[uint32]uint64{plan.leaderNodeID: s.delays.medianMicroseconds.Load()}
-	for nodeID, response := range s.pollRequestRates(plan.leaderNodeID) {
-		plan.peerRates[nodeID] = float64(response.RequestsPerSecond)
-		plan.delaysUs[nodeID] = response.ReplicationDelayUs
-	}
+	plan.peerRates = s.pollRequestRates(plan.leaderNodeID)
 	return plan.computeRoutes()
 }
 
 // pollRequestRates returns, by node ID, the rates of the metadata servers that answer. It omits those on this
 // server's host, which share its network interface and processors.
-func (s *Server) pollRequestRates(nodeID uint32) map[uint32]*protocol.GetRequestRateResponse {
+func (s *Server) pollRequestRates(nodeID uint32) map[uint32]float64 {
 	ctx, cancel := context.WithTimeout(s.ctx, ratePollTimeout)
 	defer cancel()
 	localHost, _, _ := net.SplitHostPort(s.options.Node.Address)
 	message := &protocol.GetRequestRateRequest{LeaderNodeId: nodeID}
-	rates := map[uint32]*protocol.GetRequestRateResponse{}
+	rates := map[uint32]float64{}
 	var mutex sync.Mutex
 	var polls sync.WaitGroup
 	for _, node := range s.options.Router.View().Nodes() {
@@ -178,7 +171,7 @@ func (s *Server) pollRequestRates(nodeID uint32) map[uint32]*protocol.GetRequest
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			rates[node.Id] = response
+			rates[node.Id] = float64(response.RequestsPerSecond)
 		})
 	}
 	polls.Wait()

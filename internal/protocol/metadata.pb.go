@@ -1401,10 +1401,8 @@ type GetRequestRateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The server's recent requests, without the lookups that it forwarded to leader_node_id.
 	RequestsPerSecond uint32 `protobuf:"varint,1,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
-	// As in HeartbeatRequest. It rises as the machine approaches saturation.
-	ReplicationDelayUs uint64 `protobuf:"varint,2,opt,name=replication_delay_us,json=replicationDelayUs,proto3" json:"replication_delay_us,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetRequestRateResponse) Reset() {
@@ -1440,13 +1438,6 @@ func (*GetRequestRateResponse) Descriptor() ([]byte, []int) {
 func (x *GetRequestRateResponse) GetRequestsPerSecond() uint32 {
 	if x != nil {
 		return x.RequestsPerSecond
-	}
-	return 0
-}
-
-func (x *GetRequestRateResponse) GetReplicationDelayUs() uint64 {
-	if x != nil {
-		return x.ReplicationDelayUs
 	}
 	return 0
 }
@@ -1600,10 +1591,9 @@ const file_metadata_proto_rawDesc = "" +
 	"\bresponse\x18\x01 \x01(\v2\x17.cpstore.LookupResponseR\bresponse\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.cpstore.ErrorR\x05error\"=\n" +
 	"\x15GetRequestRateRequest\x12$\n" +
-	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\"z\n" +
+	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\"N\n" +
 	"\x16GetRequestRateResponse\x12.\n" +
-	"\x13requests_per_second\x18\x01 \x01(\rR\x11requestsPerSecond\x120\n" +
-	"\x14replication_delay_us\x18\x02 \x01(\x04R\x12replicationDelayUs\"D\n" +
+	"\x13requests_per_second\x18\x01 \x01(\rR\x11requestsPerSecondJ\x04\b\x02\x10\x03\"D\n" +
 	"\x0eRoundTripProbe\x12\x19\n" +
 	"\bclock_ns\x18\x01 \x01(\x03R\aclockNs\x12\x17\n" +
 	"\aecho_ns\x18\x02 \x01(\x03R\x06echoNs*T\n" +

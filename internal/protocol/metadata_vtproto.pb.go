@@ -521,7 +521,6 @@ func (m *GetRequestRateResponse) CloneVT() *GetRequestRateResponse {
 	}
 	r := new(GetRequestRateResponse)
 	r.RequestsPerSecond = m.RequestsPerSecond
-	r.ReplicationDelayUs = m.ReplicationDelayUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1247,9 +1246,6 @@ func (this *GetRequestRateResponse) EqualVT(that *GetRequestRateResponse) bool {
 		return false
 	}
 	if this.RequestsPerSecond != that.RequestsPerSecond {
-		return false
-	}
-	if this.ReplicationDelayUs != that.ReplicationDelayUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2555,11 +2551,6 @@ func (m *GetRequestRateResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReplicationDelayUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicationDelayUs))
-		i--
-		dAtA[i] = 0x10
-	}
 	if m.RequestsPerSecond != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestsPerSecond))
 		i--
@@ -3089,9 +3080,6 @@ func (m *GetRequestRateResponse) SizeVT() (n int) {
 	_ = l
 	if m.RequestsPerSecond != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestsPerSecond))
-	}
-	if m.ReplicationDelayUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicationDelayUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6032,25 +6020,6 @@ func (m *GetRequestRateResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestsPerSecond |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplicationDelayUs", wireType)
-			}
-			m.ReplicationDelayUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReplicationDelayUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
