@@ -29,6 +29,7 @@ func (c *cluster) copyFiles(ctx context.Context, files fileSet) (*bench.Result, 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go c.guardResources(ctx, cancel)
+	files.fileCount = cmp.Or(c.fileCount, files.fileCount)
 	parent, err := os.MkdirTemp(cmp.Or(c.fileDirectory, c.directory), "files-")
 	if err != nil {
 		return nil, err

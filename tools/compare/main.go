@@ -28,6 +28,7 @@ const (
 type options struct {
 	cpstorePath, peerDirectory, dataDirectory, outputDirectory string
 	fileDirectory                                              string
+	fileCount                                                  int
 	rowNames, storeNames                                       []string
 	roundCount, sweepRoundCount                                int
 	duration, warmup, sweepDuration, setupTimeout              time.Duration
@@ -89,6 +90,7 @@ func newCommand() *cobra.Command {
 	flags.StringVar(&o.peerDirectory, "peers", ".tools/peers/bin", "directory that holds minio, weed and s5cmd")
 	flags.StringVar(&o.dataDirectory, "dir", os.TempDir(), "parent of each store's data directory; /dev/shm measures tmpfs")
 	flags.StringVar(&o.fileDirectory, "files-dir", "", "parent of the local files that a row copies (default: --dir)")
+	flags.IntVar(&o.fileCount, "file-count", 0, "number of files that a row copies (default: the row's own)")
 	flags.StringSliceVar(&o.rowNames, "rows", listDefaultRowNames(),
 		"rows to measure; also "+strings.Join(optionalRowNames, " and "))
 	flags.StringSliceVar(&o.storeNames, "stores", storeNames, "stores to measure")
