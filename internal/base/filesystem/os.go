@@ -194,13 +194,8 @@ func (f *osFile) PunchHole(offset, length int64) error {
 	})
 }
 
-func (f *osFile) GetSize() (int64, error) {
-	info, err := f.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
-}
+// GetSize seeks, which costs less than fstat. All I/O is positional, so nothing depends on the file's offset.
+func (f *osFile) GetSize() (int64, error) { return f.Seek(0, io.SeekEnd) }
 
 // retry repeats systemCall while a signal interrupts it.
 func (f *osFile) retry(operation string, systemCall func() error) error {
