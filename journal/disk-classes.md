@@ -52,3 +52,17 @@ it submits the read on a miss, on the connection's goroutine. `cachestat` now pr
 
 Fragmentation from large holes was suspected of limiting large gets. Deferring those holes left them at 1,060 MiB/s. The disks read
 1,150 MiB/s at 95% use; the 8% that reach no client are probably hedged reads and evicted readahead.
+
+## The commit and delete delays
+
+`bin/harddisks --hard-disks 2 --flash-size 0 --evict 0 -- --workload peak --keys 200 --rate 150 --clients 16 --warmup 5s --duration 15s`,
+three short runs of each variant, side by side.
+
+| | Put p50, ms | Put p99, ms |
+|---|---|---|
+| Both delays | 48.4–48.6 | 76–87 |
+| Without the 2 ms before a commit | 47.4–50.4 | 84–93 |
+| Without the 2 s before a delete | 58.6–60.7 | 105–111 |
+
+The delete delay stays. The commit delay existed so that the copies of one demotion request share a commit. `WriteBatch` now queues them
+under one lock, which needs no timer.

@@ -39,3 +39,17 @@ a pause in the commits sends a burst to the same two servers.
 | Even | 5.6% |
 
 [hedging.md](hedging.md) gives the CPU cost, which was measured for both changes together.
+
+## Whether the caches pay
+
+Loopback has no per-server limit, so it cannot show a gain. These runs limit each of 24 storage servers to 250 Mbit/s of replies, with
+one `tc` HTB class per port in a network namespace. They use `--workload peak-static --mix get=1 --keys 1 --clients 32 --concurrency 64`,
+which is what pipelines do when a manifest appears. Three alternated runs of 5 s, on a loaded machine:
+
+| | Gets/s | p99, ms |
+|---|---|---|
+| Any k fragments, no caches | 1,802–1,824 | 60–62 |
+| With the caches | 8,659–9,523 | 16–18 |
+
+The rate estimate that every read pays is 0.6% of a storage server's CPU under `peak`, so the caches stay. With links of 50 Mbit/s they
+gained only 8 to 30%: such a link carries fewer than the 256 blocks a second at which a copy is added.

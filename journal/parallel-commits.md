@@ -2,7 +2,7 @@
 
 A `large` put on tmpfs spent 39% of all CPU in the committers' `pwritev`. The kernel locks an inode for a buffered write,
 so one disk took 1.25 GiB/s however many cores were idle, and a small write waited 3 ms for each large one.
-`docs/formats/segment.md` has the design and the safety argument.
+Parallel commits were built for that, and [removed](#removal) in v0.3.0.
 
 ## Options
 
@@ -33,4 +33,19 @@ that 64 MiB of writes earn.
 A cluster of eight disks on 32 idle cores gains far less, because it is nearly out of CPU: `large` puts had 4,147, 4,379 and
 3,879 MiB/s, and then 4,712, 4,535 and 4,124 (alternated, 4 s each). Each pair improved, but the ranges overlap. The small
 operations' p99 in `mixed-size` at 4,000 ops/s did not change (5.4 and 5.5 ms, one run each). So the guess that the committer alone kept
-`large` from twice MinIO's rate was wrong. The change stays for servers with more cores than fast disks. It was not measured on flash.
+`large` from twice MinIO's rate was wrong.
+
+## Removal
+
+`scripts/bench-local.sh DIR --workload large --mix put=1 --keys 16 --warmup 1s --duration 4s` (8 keys on disk), on 32 idle cores, three alternated
+short runs. The disk is a virtual one that took 2,100 to 2,400 MiB/s.
+
+| | Parallel | Serial |
+|---|---|---|
+| tmpfs, puts/s | 72, 79, 77 | 74, 76, 76 |
+| tmpfs, storage servers' CPU per put, ms | 181–185 | 160–171 |
+| Disk, puts/s | 26, 24, 23 | 24, 25, 23 |
+
+No gain exceeded the noise, and the parallel copies cost more CPU. Both recovery hazards went with them. The price is that one disk is
+again limited to one core's copy, about 1.25 GiB/s, which matters only to a server with a single flash disk and a faster network than that.
+The code is in the parent of the commit "Run one commit at a time on each disk".

@@ -130,10 +130,7 @@ func newReplacement(stripe *protocol.Stripe, attemptID []byte, fragmentIndex int
 func (d *disk) writeInBackground(ctx context.Context, fragments []segment.Fragment) error {
 	return d.getBackgroundLimiter().Run(ctx, func() error {
 		results := make(chan error, len(fragments))
-		store := d.store
-		for _, fragment := range fragments {
-			store.Write(fragment, func(err error) { results <- err })
-		}
+		d.store.WriteBatch(fragments, func(err error) { results <- err })
 		var firstErr error
 		for range fragments {
 			firstErr = cmp.Or(firstErr, <-results)

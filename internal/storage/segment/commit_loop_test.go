@@ -21,29 +21,28 @@ import (
 )
 
 const (
-	largeTestBytes   = maxSmallFragmentBytes + 1
-	poolSegmentBytes = 4 << 20
-	copyDuration     = 10 * time.Millisecond
+	largeTestBytes     = maxSmallFragmentBytes + 1
+	commitSegmentBytes = 4 << 20
+	copyDuration       = 10 * time.Millisecond
 )
 
-// poolFixture is a store whose segment writes take copyDuration of simulated time.
-type poolFixture struct {
+// commitFixture is a store whose segment writes take copyDuration of simulated time.
+type commitFixture struct {
 	t      *testing.T
 	memory *filesystem.Memory
 	store  *Store
 
 	mutex                                 sync.Mutex
-	syncDuration                          time.Duration
 	activeWriteCount, maxActiveWriteCount int
 	writtenPaths                          []string
 	lastNumber                            int
 }
 
-func runWithPool(t *testing.T, test func(*poolFixture)) {
+func runWithSlowWrites(t *testing.T, test func(*commitFixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &poolFixture{t: t, memory: filesystem.NewMemory(), lastNumber: 1000}
+		f := &commitFixture{t: t, memory: filesystem.NewMemory(), lastNumber: 1000}
 		options := newOptions(f.memory)
-		options.SegmentBytes = poolSegmentBytes
+		options.SegmentBytes = commitSegmentBytes
 		var err error
 		f.store, err = Open(options)
 		require.NoError(t, err)
@@ -53,44 +52,37 @@ func runWithPool(t *testing.T, test func(*poolFixture)) {
 	})
 }
 
-func (f *poolFixture) delayOperation(operation filesystem.Operation, path string) error {
-	if !strings.Contains(path, segmentsDirectory+"/") {
+func (f *commitFixture) delayOperation(operation filesystem.Operation, path string) error {
+	if (operation != filesystem.OperationWrite) || !strings.Contains(path, segmentsDirectory+"/") {
 		return nil
 	}
 	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	var duration time.Duration
-	if operation == filesystem.OperationSync {
-		duration = f.syncDuration
-	}
-	if operation == filesystem.OperationWrite {
-		duration = copyDuration
-		f.writtenPaths = append(f.writtenPaths, path)
-		f.activeWriteCount++
-		defer func() { f.activeWriteCount-- }()
-		f.maxActiveWriteCount = max(f.maxActiveWriteCount, f.activeWriteCount)
-	}
+	f.writtenPaths = append(f.writtenPaths, path)
+	f.activeWriteCount++
+	f.maxActiveWriteCount = max(f.maxActiveWriteCount, f.activeWriteCount)
 	f.mutex.Unlock()
-	time.Sleep(duration)
+	time.Sleep(copyDuration)
 	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.activeWriteCount--
 	return nil
 }
 
-// startWrite returns once the fragment is in a running commit, or no committer may take it.
-func (f *poolFixture) startWrite(fragment Fragment) <-chan error {
+// startWrite returns once the fragment is in a running commit, or is queued behind one.
+func (f *commitFixture) startWrite(fragment Fragment) <-chan error {
 	result := make(chan error, 1)
 	f.store.Write(fragment, func(err error) { result <- err })
 	synctest.Wait()
 	return result
 }
 
-func (f *poolFixture) newLargeFragment() Fragment {
+func (f *commitFixture) newLargeFragment() Fragment {
 	f.lastNumber++
 	return newFragment(f.lastNumber, largeTestBytes)
 }
 
 // writeLargeFragments offers ten fragments per copyDuration.
-func (f *poolFixture) writeLargeFragments(count int) (fragments []Fragment) {
+func (f *commitFixture) writeLargeFragments(count int) (fragments []Fragment) {
 	var results []<-chan error
 	for i := range count {
 		fragments = append(fragments, f.newLargeFragment())
@@ -101,23 +93,6 @@ func (f *poolFixture) writeLargeFragments(count int) (fragments []Fragment) {
 		require.NoError(f.t, <-result)
 	}
 	return fragments
-}
-
-// enableParallelCommits earns the credit for two more segments, and leaves room in the first one.
-func (f *poolFixture) enableParallelCommits() {
-	for range 8 {
-		require.NoError(f.t, <-f.startWrite(f.newLargeFragment()))
-		synctest.Wait()
-	}
-}
-
-// writeToSecondSegment writes a fragment while the first committer is busy.
-func (f *poolFixture) writeToSecondSegment(fragment Fragment) {
-	firstResult := f.startWrite(f.newLargeFragment())
-	require.NoError(f.t, errors.Join(<-f.startWrite(fragment), <-firstResult))
-	synctest.Wait()
-	path, _, _ := findPage(f.t, f.store, fragment)
-	require.Equal(f.t, f.store.getFilePath(segmentsDirectory, 2), path)
 }
 
 // requireRecovery checks a crashed file system, first with its index and then without.
@@ -133,58 +108,30 @@ func requireRecovery(t *testing.T, crashed *filesystem.Memory, present, absent [
 	}
 }
 
-func TestCommitsAreParallelOnFastDevice(t *testing.T) {
-	runWithPool(t, func(f *poolFixture) {
+func TestCommitsAreSequential(t *testing.T) {
+	runWithSlowWrites(t, func(f *commitFixture) {
 		fragments := f.writeLargeFragments(60)
-		require.Equal(f.t, maxLargeCommitCount, f.maxActiveWriteCount)
+		largeResult := f.startWrite(f.newLargeFragment())
+		require.NoError(f.t, errors.Join(<-f.startWrite(newFragment(0, 1)), <-largeResult))
+		require.Equal(f.t, 1, f.maxActiveWriteCount)
+		require.IsNonDecreasing(f.t, f.writtenPaths)
 		requireRecovery(f.t, f.memory.CrashClone(), fragments, nil)
 	})
 }
 
-func TestCommitsAreSequential(t *testing.T) {
-	for name, configure := range map[string]func(*poolFixture){
-		// The sync is shorter than the write, but too long for 1 GiB/s.
-		"slow device": func(f *poolFixture) { f.syncDuration = copyDuration / 2 },
-		"low space":   func(f *poolFixture) { f.memory.SetCapacity(minParallelFreeBytes) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			runWithPool(t, func(f *poolFixture) {
-				configure(f)
-				f.writeLargeFragments(60)
-				largeResult := f.startWrite(f.newLargeFragment())
-				require.NoError(f.t, errors.Join(<-f.startWrite(newFragment(0, 1)), <-largeResult))
-				require.Equal(f.t, 1, f.maxActiveWriteCount)
-				require.IsNonDecreasing(f.t, f.writtenPaths)
-			})
-		})
-	}
-}
-
-func TestCommitsBecomeSequentialWhenDeviceSlowsDown(t *testing.T) {
-	runWithPool(t, func(f *poolFixture) {
-		f.enableParallelCommits()
-		f.syncDuration = 2 * copyDuration
-		for range maxLargeCommitCount {
-			f.writeLargeFragments(2)
+func TestSmallWriteWaitsForOneLargeCommit(t *testing.T) {
+	runWithSlowWrites(t, func(f *commitFixture) {
+		for range 40 {
+			f.startWrite(f.newLargeFragment())
 		}
-		f.maxActiveWriteCount = 0
-		f.writeLargeFragments(20)
-		require.Equal(f.t, 1, f.maxActiveWriteCount)
-	})
-}
-
-func TestSmallWriteDoesNotWaitForLargeCommitOnFastDevice(t *testing.T) {
-	runWithPool(t, func(f *poolFixture) {
-		f.enableParallelCommits()
 		startTime := time.Now()
-		f.writeToSecondSegment(newFragment(0, 1))
-		require.Equal(f.t, copyDuration, time.Since(startTime))
+		require.NoError(f.t, <-f.startWrite(newFragment(0, 1)))
+		require.Equal(f.t, 2*copyDuration, time.Since(startTime))
 	})
 }
 
-func TestParallelCommitsRefuseOtherContentForOneID(t *testing.T) {
-	runWithPool(t, func(f *poolFixture) {
-		f.enableParallelCommits()
+func TestOtherContentIsRefusedDuringFirstCommit(t *testing.T) {
+	runWithSlowWrites(t, func(f *commitFixture) {
 		first := newFragment(0, largeTestBytes)
 		firstResult := f.startWrite(first)
 		testutil.RequireCode(f.t, protocol.Code_ALREADY_EXISTS, <-f.startWrite(newFragment(0, 1)))
@@ -193,11 +140,10 @@ func TestParallelCommitsRefuseOtherContentForOneID(t *testing.T) {
 	})
 }
 
-func TestWriteAfterCheckpointOfParallelSegmentsSurvivesCrash(t *testing.T) {
-	runWithPool(t, func(f *poolFixture) {
-		f.enableParallelCommits()
+func TestWriteDuringCheckpointSurvivesCrash(t *testing.T) {
+	runWithSlowWrites(t, func(f *commitFixture) {
 		fragments := newFragments(3, 1)
-		f.writeToSecondSegment(fragments[0])
+		writeEach(f.t, f.store, fragments[0])
 		result := f.startWrite(fragments[1])
 		f.store.StartCheckpoint()
 		require.NoError(f.t, <-result)
@@ -207,52 +153,35 @@ func TestWriteAfterCheckpointOfParallelSegmentsSurvivesCrash(t *testing.T) {
 	})
 }
 
-func TestWriteAfterDeleteFromLaterSegmentSurvivesCrash(t *testing.T) {
-	runWithPool(t, func(f *poolFixture) {
-		f.enableParallelCommits()
+func TestWriteAfterDeleteSurvivesCrash(t *testing.T) {
+	runWithSlowWrites(t, func(f *commitFixture) {
 		fragment := newFragment(0, 1)
-		f.writeToSecondSegment(fragment)
+		writeEach(f.t, f.store, fragment)
 		require.NoError(f.t, f.store.Delete(listIDs(fragment)))
 		writeEach(f.t, f.store, fragment)
 		requireRecovery(f.t, f.memory.CrashClone(), []Fragment{fragment}, nil)
 	})
 }
 
-func TestMoveFromLaterSegmentKeepsOrderOfCopies(t *testing.T) {
-	runWithPool(t, func(f *poolFixture) {
-		f.enableParallelCommits()
-		fragment := newFragment(0, 1)
-		f.writeToSecondSegment(fragment)
-		moved := make(chan location, 1)
-		request, err := f.store.prepareMove(fragment.ID, moved)
-		require.NoError(f.t, err)
-		f.store.enqueueMoves([]writeRequest{request})
-		previous := <-moved
-		require.True(f.t, previous.isValid())
-		current, err := f.store.findFragment(fragment.ID, false)
-		require.NoError(f.t, err)
-		require.Greater(f.t, current.getPosition(), previous.getPosition())
-	})
-}
-
-func TestCheckpointsAtLowLoadCreateFewSegments(t *testing.T) {
-	runWithPool(t, func(f *poolFixture) {
-		for range 20 {
-			f.writeLargeFragments(2)
-			time.Sleep(2 * checkpointDelay)
-		}
-		segmentIDs, err := f.store.listFiles(segmentsDirectory)
-		require.NoError(f.t, err)
-		// An additional segment also causes the first committer's to be sealed early.
-		additionalCount := int(f.store.GetStats().WrittenBytes) / (poolSegmentBytes / segmentCostDivisor)
-		require.LessOrEqual(f.t, len(segmentIDs), 2*additionalCount+1)
+// v0.2.0 also left several open segments, by its parallel commits.
+func TestWritesToTwoOpenSegmentsSurviveCrash(t *testing.T) {
+	runWithSlowWrites(t, func(f *commitFixture) {
+		fragments := newFragments(3, 1)
+		result := f.startWrite(fragments[0])
+		reserved := f.store.commits.reserveSegment()
+		require.Len(f.t, result, 1, "reserveSegment must wait for the running commit")
+		writeEach(f.t, f.store, fragments[1])
+		reserved.commit([]writeRequest{{Fragment: fragments[2], done: func(err error) { assert.NoError(f.t, err) }}})
+		require.Len(f.t, f.store.index.listOpenSegments(), 2)
+		crashed := f.memory.CrashClone()
+		reserved.sealSegment()
+		requireRecovery(f.t, crashed, fragments, nil)
 	})
 }
 
 func TestEmptyOpenSegmentIsNotUnlinked(t *testing.T) {
-	runWithPool(t, func(f *poolFixture) {
-		f.enableParallelCommits()
-		f.writeToSecondSegment(newFragment(0, 1))
+	runWithSlowWrites(t, func(f *commitFixture) {
+		writeEach(f.t, f.store, newFragment(0, 1))
 		require.NoError(f.t, f.store.Delete(listUnconfirmedIDs(f.t, f.store)))
 		time.Sleep(2 * reclaimDelay)
 		fragment := newFragment(1, 1)
@@ -261,26 +190,20 @@ func TestEmptyOpenSegmentIsNotUnlinked(t *testing.T) {
 	})
 }
 
-func TestCloseCompletesWritesQueuedBehindParallelCommits(t *testing.T) {
-	runWithPool(t, func(f *poolFixture) {
-		f.enableParallelCommits()
+func TestCloseCompletesWritesQueuedBehindCommit(t *testing.T) {
+	runWithSlowWrites(t, func(f *commitFixture) {
 		firstResult := f.startWrite(f.newLargeFragment())
-		time.Sleep(copyDuration / 2)
-		secondResult := f.startWrite(f.newLargeFragment())
-		require.NoError(f.t, <-firstResult)
-		// Only the first committer may take the next write, and only after the second one's commit.
-		f.store.committers.isSpaceLow.Store(true)
 		queuedResult := f.startWrite(f.newLargeFragment())
 		require.NoError(f.t, f.store.Close())
-		require.NoError(f.t, errors.Join(<-secondResult, <-queuedResult))
+		require.NoError(f.t, errors.Join(<-firstResult, <-queuedResult))
 	})
 }
 
 // Each worker alternately writes and deletes its own fragment, among checkpoints and crashes.
-func TestParallelCommitsSurviveRandomCrashes(t *testing.T) {
+func TestConcurrentWritesAndDeletesSurviveRandomCrashes(t *testing.T) {
 	seed := rand.Uint64()
 	t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-		runWithPool(t, func(f *poolFixture) {
+		runWithSlowWrites(t, func(f *commitFixture) {
 			var workers sync.WaitGroup
 			defer workers.Wait()
 			var mutex sync.Mutex
@@ -322,7 +245,6 @@ func TestParallelCommitsSurviveRandomCrashes(t *testing.T) {
 				defer requireRecovery(f.t, crashed, present, absent)
 			}
 			workers.Wait()
-			require.Greater(f.t, f.maxActiveWriteCount, 1)
 		})
 	})
 }

@@ -23,9 +23,7 @@ type committer struct {
 	// isRewriting marks the committer of a rewrite, which stays in one segment and may use the reserve.
 	isRewriting bool
 
-	wake chan struct{}
-	// lane is the origin of requests, the running commit. It is nil while the committer is idle.
-	lane     *lane
+	// requests and timing describe the running commit of the commitLoop.
 	requests []writeRequest
 	timing   commitTiming
 
@@ -48,19 +46,16 @@ type committer struct {
 	headerPages [][]byte
 	waiting     []*writeRequest
 	indexByID   map[protocol.FragmentID]int
-	// minSegmentID is at least the segment of each earlier copy of the appended fragments.
-	minSegmentID uint32
 }
 
 func newCommitter(store *Store) *committer {
-	return &committer{store: store, wake: make(chan struct{}, 1), indexByID: map[protocol.FragmentID]int{}}
+	return &committer{store: store, indexByID: map[protocol.FragmentID]int{}}
 }
 
 // commit answers every request.
 func (c *committer) commit(requests []writeRequest) {
 	c.appended, c.waiting = c.appended[:0], c.waiting[:0]
 	clear(c.indexByID)
-	c.minSegmentID = 0
 	for i := range requests {
 		request := &requests[i]
 		if mustWait, err := c.admit(request); mustWait {
@@ -96,7 +91,6 @@ func (c *committer) admit(request *writeRequest) (mustWait bool, err error) {
 	if !existing.isPresent() {
 		c.indexByID[request.ID] = len(c.appended)
 		c.appended = append(c.appended, request)
-		c.minSegmentID = max(c.minSegmentID, request.moved.segmentID, c.store.index.boundDeletedCopy(request.ID))
 		return true, nil
 	}
 	if int(existing.size) != len(request.Data) || existing.seed != request.ChecksumSeed || !bytes.Equal(existing.table, request.ChecksumTable) {
@@ -115,8 +109,7 @@ func (c *committer) appendFragments() error {
 		return s.newBacklogError()
 	}
 	isFull := !c.isRewriting && (getOffset(c.position.getPage()) >= s.options.SegmentBytes)
-	// Recovery and tombstones order the copies of a fragment by their positions.
-	if isFull || (c.position.getSegmentID() < c.minSegmentID) {
+	if isFull {
 		c.sealSegment()
 	}
 	if !c.hasSegment() {
@@ -223,7 +216,6 @@ func (c *committer) prepareSegment(size int64) error {
 		if err != nil {
 			return s.fail(err)
 		}
-		s.committers.isSpaceLow.Store(freeBytes < minParallelFreeBytes)
 		c.budgetBytes = int64(min(freeBytes, uint64(max(spaceCheckBytes, size))))
 		if c.budgetBytes < size {
 			return s.newFullError()

@@ -6,12 +6,12 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// Compaction bounds the files, extents and header pages that a few survivors keep,
+// Compaction bounds the files, extents and header pages that a few live fragments keep,
 // and replaces punching where that costs more. See journal/space-reclamation.md.
 const (
 	// A sealed segment is compacted when less than 1/compactionRatio of it is live,
 	compactionRatio = 16
-	// and it has not changed for compactionDelay: until then, the survivors may die too.
+	// and it has not changed for compactionDelay: until then, its other fragments may be deleted too.
 	compactionDelay = 10 * time.Minute
 	// compactionInterval separates compactions, so that deletes are served in between.
 	compactionInterval = time.Second
@@ -128,11 +128,4 @@ func (s *Store) prepareMove(id protocol.FragmentID, moved chan<- location) (writ
 }
 
 // enqueueMoves writes to the active segment.
-func (s *Store) enqueueMoves(requests []writeRequest) {
-	for _, request := range requests {
-		err := s.committers.enqueue(request)
-		if err != nil {
-			request.done(err)
-		}
-	}
-}
+func (s *Store) enqueueMoves(requests []writeRequest) { s.commits.enqueueRequests(requests...) }

@@ -23,8 +23,8 @@
 //
 //   - Callers run reads and scans themselves. They hold no lock during I/O on a segment; a read that may have raced
 //     a hole repeats its lookup (index.removalCount).
-//   - Each committer owns one open segment, and appends a batch of queued writes with one write and one sync.
-//     Committers add index entries, and replace those of the fragments that the maintainer is moving.
+//   - The commit loop owns the open segment, and appends a batch of queued writes with one write and one sync.
+//     It adds index entries, and replaces those of the fragments that the maintainer is moving.
 //   - The maintainer owns the delete log and the dead space lists. It runs deletes, confirmations, hole punching and
 //     compaction, and begins checkpoints. It alone decides changes to existing entries, so nothing changes an entry
 //     between its lookup and its update.
@@ -34,9 +34,9 @@
 //
 // # Lock order
 //
-// committerPool.mutex precedes index.mutex. database.mutex is never acquired under either; it is held for reading
+// database.mutex is never acquired under index.mutex; it is held for reading
 // during each Pebble call, and for writing only by close. A move holds those of both databases for reading.
-// fileCache.mutex, corruptSet.mutex and Store.readAheadMutex are leaves.
+// commitLoop.mutex, fileCache.mutex, corruptSet.mutex and Store.readAheadMutex are leaves.
 //
 // # Invariants
 //

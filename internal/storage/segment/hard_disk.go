@@ -10,8 +10,6 @@ import (
 // A sync costs a hard disk three seeks, or the time in which it transfers 4 MiB. See journal/disk-classes.md.
 const (
 	maxHardDiskCommitBytes = 32 << 20
-	// An idle hard disk waits for hardDiskCommitDelay, so that the writes of a batch share one commit.
-	hardDiskCommitDelay = 2 * time.Millisecond
 	// Deletes wait for hardDiskDeleteDelay to share a sync, unless there are minPromptDeleteCount of them.
 	hardDiskDeleteDelay  = 2 * time.Second
 	minPromptDeleteCount = 1024

@@ -33,7 +33,8 @@ func runWithHardDisk(t *testing.T, test func(*testing.T, *filesystem.Memory, *St
 func TestHardDiskWritesABatchInOneCommit(t *testing.T) {
 	runWithHardDisk(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
 		fragments := newFragments(6, 4<<20)
-		require.NoError(t, errors.Join(writeAll(store, fragments...)...))
+		store.WriteBatch(fragments, func(err error) { assert.NoError(t, err) })
+		synctest.Wait()
 		require.EqualValues(t, 1, store.GetStats().CommitCount)
 		recovered := openTestStore(t, memory.CrashClone())
 		defer recovered.Close()
@@ -44,7 +45,8 @@ func TestHardDiskWritesABatchInOneCommit(t *testing.T) {
 func TestHardDiskBatchesDeletesAndHoles(t *testing.T) {
 	runWithHardDisk(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
 		fragments := newFragments(20, 32<<10)
-		require.NoError(t, errors.Join(writeAll(store, fragments...)...))
+		store.WriteBatch(fragments, func(err error) { assert.NoError(t, err) })
+		synctest.Wait()
 		var logWriteCount, readCount, punchCount atomic.Int64
 		memory.SetFaultHook(func(operation filesystem.Operation, path string) error {
 			switch {

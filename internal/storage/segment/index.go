@@ -65,10 +65,8 @@ type index struct {
 	segments        map[uint32]segmentUsage
 	changedSegments map[uint32]struct{}
 	total           segmentUsage
-	// openSegmentIDs lists the segments that a committer may write to, in ascending order.
+	// openSegmentIDs lists the segments that a rewrite and the commitLoop may write to, in ascending order.
 	openSegmentIDs []uint32
-	// maxRemovedSegmentID is the last segment from which a copy was removed since the store opened.
-	maxRemovedSegmentID uint32
 }
 
 func newIndex(store *Store, opened *database) *index {
@@ -202,7 +200,6 @@ func (x *index) apply(changes []change, end Position) {
 		if c.previous.isPresent() {
 			x.countLocked(c.previous.location, -1, now)
 			x.removalCount.Add(1)
-			x.maxRemovedSegmentID = max(x.maxRemovedSegmentID, c.previous.segmentID)
 			delete(x.cache, c.id)
 		}
 		if c.next.isPresent() {

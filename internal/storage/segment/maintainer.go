@@ -196,7 +196,8 @@ func (m *maintainer) prepareCheckpoint() (write func() error, err error) {
 	for _, pending := range m.deadSpace {
 		firstKeptLogNumber = min(firstKeptLogNumber, pending.logNumber)
 	}
-	frozen, logNumbers := s.committers.beginCheckpoint(), m.log.rotate(firstKeptLogNumber)
+	frozen := s.index.beginCheckpoint()
+	logNumbers := m.log.rotate(firstKeptLogNumber)
 	frozen.state.LogNumber = m.log.lastNumber
 	if invariants.Enabled {
 		m.assertLogsAreObsolete(logNumbers)

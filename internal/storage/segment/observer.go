@@ -10,6 +10,12 @@ type WriteObserver interface {
 	ObserveCommit(writeDuration, syncDuration time.Duration)
 }
 
+// commitTiming describes a commit. It is zero if the commit wrote nothing.
+type commitTiming struct {
+	writtenBytes                int64
+	writeDuration, syncDuration time.Duration
+}
+
 // commitAndObserve commits c.requests and reports their latencies.
 func (c *committer) commitAndObserve() {
 	observer := c.store.options.Observer
@@ -23,6 +29,7 @@ func (c *committer) commitAndObserve() {
 			observer.ObserveQueueTime(startTime.Sub(request.enqueueTime))
 		}
 	}
+	c.timing = commitTiming{}
 	c.commit(c.requests)
 	if (observer != nil) && (c.timing.writtenBytes > 0) {
 		observer.ObserveCommit(c.timing.writeDuration, c.timing.syncDuration)

@@ -1,10 +1,6 @@
 package segment
 
-import (
-	"slices"
-
-	"github.com/curlew-genomics/cpstore/internal/protocol"
-)
+import "slices"
 
 // openSegment returns the start of a new segment, which follows all others.
 func (x *index) openSegment() Position {
@@ -52,16 +48,4 @@ func (x *index) getFirstUnsealedID() uint32 {
 		return x.openSegmentIDs[0]
 	}
 	return x.state.Position.getSegmentID()
-}
-
-// boundDeletedCopy returns an upper bound on the segment of an absent fragment's last copy. It returns 0 unless
-// that was deleted since the last checkpoint began: no open segment precedes a copy that is older than that.
-func (x *index) boundDeletedCopy(id protocol.FragmentID) uint32 {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	_, isDeleted := x.recent.deletedIDs[id]
-	if isDeleted {
-		return x.maxRemovedSegmentID
-	}
-	return 0
 }

@@ -77,7 +77,7 @@ func (s *Store) GetDeadSpaceAge() time.Duration {
 // reclaimNow unlinks the empty segments and punches the dead space that isSelected.
 func (m *maintainer) reclaimNow(isSelected func(*deadSpace) bool) error {
 	index := m.store.index
-	// A segment whose fragments died while it was active has no dead space left when it is sealed.
+	// A segment whose fragments were deleted while it was active has no dead space left when it is sealed.
 	for ; m.activeSegmentID < index.getFirstUnsealedID(); m.activeSegmentID++ {
 		if index.isRemovable(m.activeSegmentID) {
 			if err := m.reclaimSegment(m.activeSegmentID); err != nil {

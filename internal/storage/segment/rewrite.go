@@ -11,7 +11,7 @@ import (
 // active segment: among new writes, some of which abort, they would be copied again and again.
 // See journal/space-reclamation.md.
 const (
-	// rewriteDelay lets a segment's other aborted writes die too. It does not
+	// rewriteDelay lets a segment's other aborted writes expire too. It does not
 	// apply while the retained space exceeds 1/freeSpaceRatio of the free space.
 	rewriteDelay = 3 * time.Minute
 	// rewriteCheckInterval separates the searches that find nothing to rewrite.
@@ -32,7 +32,7 @@ func (m *maintainer) rewriteSegments() error {
 	if len(sourceIDs) == 0 {
 		return nil
 	}
-	target := m.store.committers.reserveSegment()
+	target := m.store.commits.reserveSegment()
 	defer target.sealSegment()
 	remainingBytes := m.store.options.SegmentBytes
 	for i, sourceID := range sourceIDs {

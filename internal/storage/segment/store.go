@@ -65,7 +65,7 @@ type Store struct {
 	directory  *filesystem.PinnedFS
 	index      *index
 	files      *fileCache
-	committers *committerPool
+	commits    *commitLoop
 	summarizer *summarizer
 	tasks      chan task
 	// checkpointRequests wakes the maintainer.
@@ -134,7 +134,7 @@ func Open(options Options) (*Store, error) {
 func openStore(options Options, failures *parentFailures, mustRebuild bool) (*Store, error) {
 	s := &Store{options: options, parentFailures: failures, tasks: make(chan task), isClosing: make(chan struct{})}
 	s.checkpointRequests = make(chan struct{}, 1)
-	s.committers = newCommitterPool(s)
+	s.commits = newCommitLoop(s)
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.files = newFileCache(s)
 	s.summarizer = newSummarizer(s)
@@ -160,7 +160,7 @@ func openStore(options Options, failures *parentFailures, mustRebuild bool) (*St
 	committing, endCommitting := context.WithCancel(context.Background())
 	s.running.Go(func() {
 		defer endCommitting()
-		s.committers.run()
+		s.commits.run()
 	})
 	s.running.Go(func() { maintainer.run(committing.Done()) })
 	s.running.Go(func() { s.summarizer.run(committing) })

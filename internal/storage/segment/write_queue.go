@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
 )
 
-// Small and large fragments have separate queues and commits, which alternate or run in parallel.
+// Small and large fragments have separate queues and commits, which alternate.
 // So a small write waits for one large commit at most, however many are queued.
 const (
 	maxSmallFragmentBytes = 256 << 10
@@ -43,16 +44,30 @@ func (r *writeRequest) getPaddedSize() int { return int(countPages(int64(len(r.D
 // must stay unchanged until then. Repeating a write succeeds; other content for
 // the same ID fails with ALREADY_EXISTS.
 func (s *Store) Write(fragment Fragment, done func(error)) {
-	err := validateFragment(fragment)
-	if err == nil {
-		err = s.checkWritable()
-	}
-	if err == nil {
-		err = s.committers.enqueue(writeRequest{Fragment: fragment, done: done, enqueueTime: time.Now()})
-	}
+	err := s.checkWrite(fragment)
 	if err != nil {
 		done(err)
+		return
 	}
+	s.commits.enqueueRequests(writeRequest{Fragment: fragment, done: done})
+}
+
+// WriteBatch is Write for fragments that should share a commit. done runs once for each, in any order.
+func (s *Store) WriteBatch(fragments []Fragment, done func(error)) {
+	var requests []writeRequest
+	for _, fragment := range fragments {
+		err := s.checkWrite(fragment)
+		if err != nil {
+			done(err)
+			continue
+		}
+		requests = append(requests, writeRequest{Fragment: fragment, done: done})
+	}
+	s.commits.enqueueRequests(requests...)
+}
+
+func (s *Store) checkWrite(fragment Fragment) error {
+	return cmp.Or(validateFragment(fragment), s.checkWritable())
 }
 
 func validateFragment(fragment Fragment) error {
@@ -76,8 +91,6 @@ type lane struct {
 	queuedBytes, limitBytes int
 	// commitLimitBytes bounds the data of one commit.
 	commitLimitBytes int
-	// commitCount is the number of running commits that came from this lane.
-	commitCount int
 }
 
 // addRequest reports whether the request was within limitBytes.
@@ -90,22 +103,12 @@ func (l *lane) addRequest(request writeRequest) bool {
 	return true
 }
 
-// isReady reports whether fewer than commitLimit commits are running, and takeRequests would return a request.
-func (l *lane) isReady(commitLimit int, activeIDs map[protocol.FragmentID]struct{}) bool {
-	if (len(l.requests) == 0) || (l.commitCount >= commitLimit) {
-		return false
-	}
-	_, isActive := activeIDs[l.requests[0].ID]
-	return !isActive
-}
-
-// takeRequests appends the requests of the next commit to taken. It stops before any of activeIDs.
-func (l *lane) takeRequests(taken []writeRequest, activeIDs map[protocol.FragmentID]struct{}) []writeRequest {
+// takeRequests appends the requests of the next commit to taken.
+func (l *lane) takeRequests(taken []writeRequest) []writeRequest {
 	var count, totalBytes int
 	for ; count < len(l.requests); count++ {
 		request := &l.requests[count]
-		_, isActive := activeIDs[request.ID]
-		if isActive || (totalBytes+request.getPaddedSize() > l.commitLimitBytes) {
+		if totalBytes+request.getPaddedSize() > l.commitLimitBytes {
 			break
 		}
 		totalBytes += request.getPaddedSize()
