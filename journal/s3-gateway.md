@@ -26,6 +26,7 @@ A review considered ignoring unknown `x-amz-*` headers on reads only, and kept t
 such headers too (`x-amz-expected-bucket-owner`, customer-provided keys), and the one observed
 break was a write. Headers outside `x-amz-*`, `x-cpstore-*`, `If-*` and `Content-Range` are ignored, which covers
 the SDKs' tracing and retry headers. The cost remains: run `make test-clients` before upgrading clients.
+[More clients](s3-compatibility.md) later reversed this decision for reads.
 
 ## Write IDs
 

@@ -37,3 +37,18 @@ then consults the object if it is still current; otherwise an explicit write ID 
 
 A completion's write ID hashed `%#v` of a struct, so a new field would have changed every ID in mid-upgrade. A tidier
 encoding would have done the same. The old bytes are now written out field by field, and a test holds their digests.
+
+## A refusal must be final
+
+A retried copy got 412 because its source had changed, while the first try's commit was still in transit. The gateway had only
+read the outcome, found none, and refused. The first try then replaced a put that followed the 412. Now a 4xx status of a copy
+is preceded by a resolve, which either finds the first result or records an abort. That costs one log entry per refused copy.
+
+The other writes, checked for the same fault:
+
+| Write | Finding |
+|---|---|
+| Put, delete | A condition fails inside the log, under the same write ID. `BadDigest` and `RequestTimeout` concern one try, and SDKs retry them, so they must not abort |
+| Completion | The commit checks the parts again. An explicit write ID is now aborted. A derived one must not be: the client may send the missing part and repeat the same request |
+| Part | A late try can replace a part, but the completion compares ETags |
+| DeleteObjects | It listed the codes that fail the whole call and had missed `SlowDown`; it now lists those that concern one key. It also cancelled its other deletes after a failure, which left them unsettled |

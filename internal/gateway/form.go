@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/xml"
 	"errors"
@@ -23,6 +24,8 @@ const (
 	formContentType = "multipart/form-data"
 	// maxFormPrefixBytes bounds what is read before the signature is checked: the fields that precede the file.
 	maxFormPrefixBytes = maxHeaderBytes
+	// formBufferBytes saves system calls: mime/multipart reads 4 KiB at a time.
+	formBufferBytes = 64 << 10
 )
 
 var credentialFields = []string{"x-amz-algorithm", "x-amz-credential", "x-amz-date", "x-amz-signature"}
@@ -112,7 +115,7 @@ func (c *call) acceptForm() error {
 	}
 	c.request = c.request.WithContext(c.request.Context())
 	c.request.Header = header
-	c.form.input.Reader = &timedBody{call: c}
+	c.form.input.Reader = bufio.NewReaderSize(&timedBody{call: c}, formBufferBytes)
 	return nil
 }
 
@@ -154,6 +157,7 @@ func (c *call) postObject() error {
 		return err
 	}
 	c.setHeader("ETag", quoteETag(info.ETag))
+	c.setChecksumHeaders(findChecksum(info.SystemMetadata), fullObjectType)
 	c.setVersionHeaders(info.Version, info.WriteID)
 	return c.writeFormResult(quoteETag(info.ETag))
 }
@@ -178,16 +182,19 @@ func (c *call) writeFormResult(etag string) error {
 		c.writeHeader(http.StatusSeeOther)
 		return nil
 	}
+	objectURL := strings.TrimSuffix(c.getObjectURL(), "/") + "/" + sigv4.EscapePath(c.key)
+	c.setHeader("Location", objectURL)
 	switch c.form.fields["success_action_status"] {
 	case "200":
 		c.writeHeader(http.StatusOK)
 	case "201":
 		return c.writeXMLStatus(http.StatusCreated, struct {
-			XMLName xml.Name `xml:"PostResponse"`
-			Bucket  string
-			Key     exactText
-			ETag    string
-		}{Bucket: c.bucket, Key: exactText(c.key), ETag: etag})
+			XMLName  xml.Name `xml:"PostResponse"`
+			Location string
+			Bucket   string
+			Key      exactText
+			ETag     string
+		}{Location: objectURL, Bucket: c.bucket, Key: exactText(c.key), ETag: etag})
 	default:
 		c.writeHeader(http.StatusNoContent)
 	}

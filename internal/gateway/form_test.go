@@ -57,7 +57,8 @@ func TestFormUpload(t *testing.T) {
 		for _, size := range []int{2, 1 << 20} {
 			content := testutil.GenerateBytes(size)
 			form := f.encodeForm(content, map[string]string{"X-Amz-Meta-Lane": "1"})
-			f.postForm(form, "X-Amz-Meta-Unsigned: 1").requireStatus(http.StatusNoContent)
+			response := f.postForm(form, "X-Amz-Meta-Unsigned: 1").requireStatus(http.StatusNoContent)
+			require.Equal(f, "http://"+f.address+"/runs/inbox/sheet.csv", response.header.Get("Location"))
 			header := f.requireContent("/runs/inbox/sheet.csv", content).header
 			require.Equal(f, "1", header.Get("X-Amz-Meta-Lane"))
 			require.Empty(f, header.Get("X-Amz-Meta-Unsigned"))
