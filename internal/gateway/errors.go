@@ -91,7 +91,7 @@ func (c *call) reportError(err error) {
 }
 
 // getCodeName renames the refusal of a write that the client did not make conditional on absence, as by immutable
-// content. `aws s3` takes every PreconditionFailed for the effect of --no-overwrite: it prints nothing and exits with 0.
+// content. `aws s3` takes every PreconditionFailed for the effect of --no-overwrite, and silently exits with 0.
 func (c *call) getCodeName(code apierror.Code) string {
 	isImplicit := (code == apierror.PreconditionFailed) && !c.operation.isRead() &&
 		(c.request.Header["If-None-Match"] == nil)

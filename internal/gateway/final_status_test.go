@@ -25,7 +25,8 @@ func TestPromiseRefusedCopyRetryFencesFirstTry(t *testing.T) {
 		destinationPath := "/runs/" + destinationKey
 		f.put("/runs/source", []byte("first"))
 		f.put(destinationPath, []byte("original"))
-		headers := []string{invocationHeader, sourceHeader, "X-Amz-Copy-Source-If-Match: " + computeETag([]byte("first"))}
+		headers := []string{invocationHeader, sourceHeader,
+			"X-Amz-Copy-Source-If-Match: " + computeETag([]byte("first"))}
 
 		f.cluster.Network.Block("gateway-1", f.getLeader(destinationKey).Config.Name)
 		firstTry := f.dial().sendHeader("PUT "+destinationPath, append(slices.Clone(headers), "Content-Length: 0")...)
@@ -34,7 +35,8 @@ func TestPromiseRefusedCopyRetryFencesFirstTry(t *testing.T) {
 
 		second := f.viaGateway(1)
 		second.put("/runs/source", []byte("second"))
-		second.send("PUT "+destinationPath, nil, headers...).requireError(http.StatusPreconditionFailed, "PreconditionFailed")
+		second.send("PUT "+destinationPath, nil, headers...).
+			requireError(http.StatusPreconditionFailed, "PreconditionFailed")
 		second.put(destinationPath, []byte("acknowledged after the 412"))
 		time.Sleep(time.Second)
 		f.cluster.Network.Heal()
@@ -45,6 +47,9 @@ func TestPromiseRefusedCopyRetryFencesFirstTry(t *testing.T) {
 
 // An overloaded gateway must fail DeleteObjects with 503, which SDKs retry, and not with status 200.
 func TestPromiseOverloadedDeleteObjectsReturns503(t *testing.T) {
+	if testing.Short() {
+		t.Skip("its 32,000 deletes are too slow under the race detector")
+	}
 	runWithGateways(t, func(f *fixture) {
 		var document strings.Builder
 		for index := range 64 {

@@ -22,7 +22,7 @@ const (
 // parseIdentity returns what makes every retry of this call the same write, on any
 // gateway. It is zero if the request carries no such value. The store scopes it by bucket and key.
 func (c *call) parseIdentity() (client.Identity, error) {
-	// Only responses carry versionHeader. A client that repeats their headers, as s3cmd does, names no write of its own.
+	// Only responses carry versionHeader. A client that repeats their headers names no write of its own.
 	repeatsResponse := c.request.Header[versionHeader] != nil
 	if values, isSet := c.request.Header[writeIDHeader]; isSet && !repeatsResponse {
 		writeID, err := client.ParseWriteID(values[0])

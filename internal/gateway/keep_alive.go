@@ -19,7 +19,8 @@ const (
 	exactStatusTimeout = 20 * time.Second
 )
 
-// startKeepAlive sends blanks during a copy of size bytes. The caller must not use the response until it has called stop.
+// startKeepAlive sends blanks during a copy of size bytes.
+// The caller must not use the response until it has called stop.
 func (c *call) startKeepAlive(size int64) (stop func()) {
 	if !isLargeTransfer(size) {
 		return func() {}

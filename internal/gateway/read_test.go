@@ -75,7 +75,8 @@ func TestNativeAndS3ObjectsAreInterchangeable(t *testing.T) {
 		})
 		require.NoError(f, err)
 		header := f.requireContent("/runs/native", content).header
-		for name, expected := range map[string]string{"X-Amz-Meta-Sample": "=?UTF-8?b?w6k=?=", "X-Amz-Meta-Note": "=?UTF-8?b?YQ0KU2V0LUNvb2tpZTogYg==?=",
+		for name, expected := range map[string]string{"X-Amz-Meta-Sample": "=?UTF-8?b?w6k=?=",
+			"X-Amz-Meta-Note":    "=?UTF-8?b?YQ0KU2V0LUNvb2tpZTogYg==?=",
 			"X-Amz-Missing-Meta": "1", "Content-Type": "application/x-bam", "Set-Cookie": ""} {
 			require.Equal(f, expected, header.Get(name), name)
 		}

@@ -115,7 +115,8 @@ func TestChunkSignaturesAgreeWithSDKSigner(t *testing.T) {
 }
 
 func TestCachedKeysFollowDateAndSecret(t *testing.T) {
-	signer, verifier := sigv4.NewSigner(credentials.AccessKeyID, credentials.SecretAccessKey, region), sigv4.NewVerifier()
+	signer := sigv4.NewSigner(credentials.AccessKeyID, credentials.SecretAccessKey, region)
+	verifier := sigv4.NewVerifier()
 	for _, now := range []time.Time{signedAt, signedAt, signedAt.Add(2 * time.Minute)} {
 		request := newRequest("/bucket", nil, http.Header{})
 		signer.Sign(request, sigv4.EmptyPayloadHash, now)
