@@ -109,3 +109,13 @@ Unix epoch, and verification is unchanged. Test: `TestProcessesWithResetClocksCo
 On real processes, seed 7311 swapped a new server's only disk while its first open was creating the index. The open failed with
 `ENOENT`, and a server exits at its start if none of its disks can be opened. That failure described the old disk. An attempt
 whose directory changed is now repeated at once. Test: `TestServerStartsDespiteSwapAtEachOperationOfItsOnlyDisk`.
+
+## Metadata servers kept writing into replaced files
+
+[Tying open files to their paths](disk-identity.md) covered only storage servers. The first three runs of `copied-files` replaced the
+directories of running metadata servers with exact copies, and all three ended with quarantined stores, up to a majority. The log
+acknowledged frames in an unlinked segment. Pebble recorded its flushes in an unlinked manifest, while the obsolete segments were
+removed from the copy by their paths: `group 0 has applied index 312 and commit index 531, but its log holds indexes 506 to 533`.
+
+Each sync of the log, a table or the manifest is now followed by a `stat` of its path, and a mismatch stops the server. Checking only the
+log would leave a compaction in progress free to remove its inputs from the copy. Test: `TestFrameInLostSegmentIsNotAcknowledged`.

@@ -102,7 +102,7 @@ func (s *diskSlot) superviseDisks(ctx context.Context) error {
 			}
 			delay = reopenDelay
 			// These failures are no sign of a dying device, so the first one has no delay.
-			if errors.Is(failure, segment.ErrIndexCorrupt) || segment.IsFileLost(failure) {
+			if errors.Is(failure, segment.ErrIndexCorrupt) || filesystem.IsFileLost(failure) {
 				delay -= minReopenDelay
 			}
 			if delay > 0 {

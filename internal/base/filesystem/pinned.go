@@ -20,13 +20,14 @@ type FileID struct {
 	memoryInode         *inode
 }
 
-// GetFileID returns the ID in a result of FS.Stat.
+// GetFileID returns the ID in a result of FS.Stat. It is zero for a file system without IDs.
 func GetFileID(info fs.FileInfo) FileID {
 	status, isOSFile := info.Sys().(*syscall.Stat_t)
 	if isOSFile {
 		return FileID{device: status.Dev, inodeNumber: status.Ino}
 	}
-	return FileID{memoryInode: info.Sys().(*inode)}
+	memoryInode, _ := info.Sys().(*inode)
+	return FileID{memoryInode: memoryInode}
 }
 
 // PinnedFS is a file system for the contents of one directory. Once the directory's path names another one,

@@ -124,7 +124,8 @@ func (h *Host) openDatabase() (err error) {
 	if err := filesystem.RemoveWriteAheadLogs(h.options.FS, h.getPath(stateDirectoryName)); err != nil {
 		return err
 	}
-	h.tablePacer = &tablePacer{FS: h.options.FS, writeSignal: make(chan struct{}, 1)}
+	// Pebble removes tables by their paths, so it must not record that in a manifest that a restart would not find.
+	h.tablePacer = &tablePacer{FS: filesystem.ReachableFS{FS: h.options.FS}, writeSignal: make(chan struct{}, 1)}
 	h.databaseOptions = h.makeDatabaseOptions()
 	h.db, err = pebble.Open(h.getPath(stateDirectoryName), h.databaseOptions)
 	if err != nil {

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,35 +15,6 @@ import (
 // segmentCheckCount is the number of segments that one CheckFiles covers, beside the open ones.
 const segmentCheckCount = 64
 
-var errTruncated = errors.New("it has been truncated")
-
-// IsFileLost reports whether err means that a store's file or directory was removed, replaced or truncated.
-func IsFileLost(err error) bool {
-	return errors.Is(err, filesystem.ErrReplaced) || errors.Is(err, errTruncated)
-}
-
-// checkFile requires that path names a file of at least minBytes, which has expectedID unless that is zero.
-func (s *Store) checkFile(path string, expectedID filesystem.FileID, minBytes int64) error {
-	info, err := s.options.FS.Stat(path)
-	if filesystem.IsMissing(err) {
-		return fmt.Errorf("file %s: %w", path, filesystem.ErrReplaced)
-	}
-	if err != nil {
-		return err
-	}
-	if (expectedID != filesystem.FileID{}) && (filesystem.GetFileID(info) != expectedID) {
-		return fmt.Errorf("file %s: %w", path, filesystem.ErrReplaced)
-	}
-	return checkSize(path, info.Size(), minBytes)
-}
-
-func checkSize(path string, sizeBytes, minBytes int64) error {
-	if sizeBytes < minBytes {
-		return fmt.Errorf("file %s has %d bytes, expected at least %d: %w", path, sizeBytes, minBytes, errTruncated)
-	}
-	return nil
-}
-
 // appendFile is an open segment or delete log.
 type appendFile struct {
 	filesystem.DataFile
@@ -57,7 +27,7 @@ type appendFile struct {
 func (f *appendFile) appendVector(buffers [][]byte, offset int64) error {
 	sizeBytes, err := f.GetSize()
 	if err == nil {
-		err = checkSize(f.path, sizeBytes, offset)
+		err = filesystem.CheckSize(f.path, sizeBytes, offset)
 	}
 	if err != nil {
 		return err
@@ -68,7 +38,7 @@ func (f *appendFile) appendVector(buffers [][]byte, offset int64) error {
 // checkReachable fails the store unless a restart would find the first sizeBytes of the file.
 // It must come between a sync and the acknowledgement.
 func (f *appendFile) checkReachable(sizeBytes int64) error {
-	err := f.store.checkFile(f.path, f.GetID(), sizeBytes)
+	err := filesystem.CheckFile(f.store.options.FS, f.path, f.GetID(), sizeBytes)
 	if err != nil {
 		return f.store.fail(err)
 	}
@@ -87,7 +57,7 @@ func (s *Store) inspectSegment(segmentID uint32) error {
 	if file != nil {
 		expectedID = file.GetID()
 	}
-	err := s.checkFile(s.getFilePath(segmentsDirectory, segmentID), expectedID, getOffset(usage.endPage))
+	err := filesystem.CheckFile(s.options.FS, s.getFilePath(segmentsDirectory, segmentID), expectedID, getOffset(usage.endPage))
 	// The maintainer may have emptied and unlinked the segment meanwhile.
 	if s.index.getUsage(segmentID).fragmentCount == 0 {
 		return nil
@@ -99,7 +69,7 @@ func (s *Store) inspectSegment(segmentID uint32) error {
 // is offline.
 func (s *Store) checkSegment(segmentID uint32) error {
 	err := s.inspectSegment(segmentID)
-	if IsFileLost(err) {
+	if filesystem.IsFileLost(err) {
 		s.cancel(err)
 	}
 	if s.Err() != nil {
@@ -112,7 +82,7 @@ func (s *Store) checkSegment(segmentID uint32) error {
 func (s *Store) checkAllSegments() error {
 	for _, segmentID := range s.index.listSegments() {
 		err := s.inspectSegment(segmentID)
-		if IsFileLost(err) {
+		if filesystem.IsFileLost(err) {
 			return fmt.Errorf("%w: %w", ErrIndexCorrupt, err)
 		}
 		if err != nil {
@@ -141,7 +111,7 @@ func (s *Store) CheckFiles() error {
 func (s *Store) checkDirectory() {
 	storeID, err := ReadStoreID(s.options.FS, s.options.Directory)
 	isOtherStore := (storeID != 0) && (storeID != s.ID())
-	if isOtherStore || filesystem.IsMissing(err) || IsFileLost(err) {
+	if isOtherStore || filesystem.IsMissing(err) || filesystem.IsFileLost(err) {
 		s.cancel(fmt.Errorf("directory %s: %w", s.options.Directory, filesystem.ErrReplaced))
 	}
 }

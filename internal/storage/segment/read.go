@@ -109,7 +109,7 @@ func (s *Store) readBlocks(id protocol.FragmentID, blocks BlockRange, shouldCach
 		if err == nil {
 			return found, data, nil
 		}
-		if isOutOfDescriptors(err) || IsFileLost(err) {
+		if isOutOfDescriptors(err) || filesystem.IsFileLost(err) {
 			return entry{}, nil, s.classifyWriteError(err)
 		}
 		offlineErr := s.checkSegment(found.segmentID)

@@ -15,10 +15,9 @@ const growthStepsPerSegment = 16
 
 // segmentWriter is the state of Log.Write.
 type segmentWriter struct {
-	options   Options
-	file      vfs.File
-	fileBytes int64
-	zeros     []byte
+	options Options
+	file    *filesystem.ReachableFile
+	zeros   []byte
 }
 
 func (w *segmentWriter) writeFrame(frame *Frame) error {
@@ -42,17 +41,18 @@ func (w *segmentWriter) writeAndSync(frame *Frame) error {
 	header, payload := frame.header, frame.data[frameHeaderBytes:]
 	header.payloadBytes, header.payloadChecksum = uint32(len(payload)), codec.ComputeChecksum(0, payload)
 	header.encode(frame.data, computeSeed(w.options.StoreID, frame.segmentNumber, frame.offset))
+	end := frame.offset + int64(len(frame.data))
+	extendsFile := end > w.file.GetSize()
 	if _, err := w.file.WriteAt(frame.data, frame.offset); err != nil {
 		return err
 	}
-	if end := frame.offset + int64(len(frame.data)); end > w.fileBytes && end < w.options.SegmentBytes {
+	if extendsFile && (end < w.options.SegmentBytes) {
 		if w.zeros == nil {
 			w.zeros = make([]byte, w.options.SegmentBytes/growthStepsPerSegment)
 		}
 		if _, err := w.file.WriteAt(w.zeros, end); err != nil {
 			return err
 		}
-		w.fileBytes = end + int64(len(w.zeros))
 	}
 	if err := w.file.SyncData(); err != nil || frame.offset != 0 {
 		return err
@@ -61,6 +61,12 @@ func (w *segmentWriter) writeAndSync(frame *Frame) error {
 }
 
 func (w *segmentWriter) openSegment(frame *Frame) error {
+	// The new segment is opened by its path, so it would not reveal a replaced directory.
+	if w.file != nil {
+		if err := w.file.CheckPath(); err != nil {
+			return err
+		}
+	}
 	if err := w.closeFile(); err != nil {
 		return err
 	}
@@ -74,13 +80,8 @@ func (w *segmentWriter) openSegment(frame *Frame) error {
 	if err != nil {
 		return err
 	}
-	w.file = file
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	w.fileBytes = info.Size()
-	return nil
+	w.file, err = filesystem.NewReachableFile(w.options.FS, path, file)
+	return err
 }
 
 func (w *segmentWriter) closeFile() error {
