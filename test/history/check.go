@@ -29,6 +29,10 @@ func CheckKey(operations []Operation, timeout time.Duration) *Violation {
 	if violation != nil {
 		return violation
 	}
+	violation = applyEvents(commits, operations)
+	if violation != nil {
+		return violation
+	}
 	var observations []observation
 	for _, write := range writes {
 		if write.Result != PreconditionFailed {

@@ -167,3 +167,56 @@ func TestCheckKeyAppliesTheWriteOnceRule(t *testing.T) {
 		})
 	}
 }
+
+func requirePromise(t *testing.T, expected Promise, operations ...Operation) {
+	t.Helper()
+	violation := CheckKey(operations, 0)
+	require.NotNil(t, violation)
+	require.Equal(t, expected, violation.Promise, violation.Message)
+}
+
+func TestCheckKeyAcceptsOnlyIdenticalBytesForImmutableContent(t *testing.T) {
+	for _, isWriteOnce := range []bool{false, true} {
+		newPut := func(id, contentID byte) Operation {
+			put := newOperation(Put, Committed, id, 10*uint64(id), 2*int64(id), 2*int64(id)+1)
+			put.ContentID = client.WriteID{contentID}
+			put.IsWriteOnce = isWriteOnce
+			put.IsImmutable = !isWriteOnce && (id == 1)
+			return put
+		}
+		failPut := func(put Operation, previousVersion uint64) Operation {
+			put.Result = PreconditionFailed
+			put.Version = 0
+			put.PreviousVersion = previousVersion
+			put.HasPreviousVersion = true
+			return put
+		}
+		first := newPut(1, 1)
+		identical := newPut(2, 1)
+		different := newPut(4, 4)
+		deletion := newOperation(Delete, Committed, 3, 30, 6, 7)
+		require.Nil(t, CheckKey([]Operation{first, identical, failPut(different, 20)}, 0))
+		require.Nil(t, CheckKey([]Operation{first, deletion, newPut(4, 1)}, 0))
+		requirePromise(t, OneWinner, first, failPut(identical, 10))
+		requirePromise(t, OneWinner, first, deletion, failPut(newPut(4, 1), 0))
+		if isWriteOnce {
+			requirePromise(t, OneWinner, first, identical, different)
+			continue
+		}
+		require.Nil(t, CheckKey([]Operation{first, deletion, different}, 0))
+		requirePromise(t, Immutability, first, different)
+		requirePromise(t, Immutability, first, identical, different)
+		requirePromise(t, OneWinner, identical, failPut(different, 20))
+	}
+}
+
+func TestCheckKeyRequiresACommitBeforeEachEvent(t *testing.T) {
+	put := newOperation(Put, Unknown, 1, 0, 3, 4)
+	event := newOperation(Event, Reported, 1, 10, 7, 8)
+	resolved := newOperation(Resolve, Committed, 1, 10, 20, 21)
+	require.Nil(t, CheckKey([]Operation{put, newOperation(Get, Absent, 0, 0, 5, 6), event, resolved}, 0))
+	requirePromise(t, Linearizability, put, event, newOperation(Get, Absent, 0, 0, 9, 10), resolved)
+	requirePromise(t, Watch, put, event, newOperation(Resolve, Aborted, 1, 0, 20, 21))
+	requirePromise(t, Watch, put, newOperation(Event, Reported, 2, 10, 7, 8), resolved)
+	requirePromise(t, Watch, newOperation(Event, Reported, 1, 10, 1, 2), put, resolved)
+}

@@ -20,6 +20,8 @@ const (
 	Stat    Kind = "stat"
 	List    Kind = "list"
 	Wait    Kind = "wait"
+	// Event is a version that a watch has reported.
+	Event Kind = "event"
 )
 
 // Result is what a reply claims.
@@ -38,6 +40,8 @@ const (
 	// These two are the answers to a read.
 	Found  Result = "found"
 	Absent Result = "absent"
+	// Reported is the result of every Event.
+	Reported Result = "reported"
 )
 
 // IsDefinite reports whether the result is an outcome or the answer to a read.
@@ -59,8 +63,12 @@ type Operation struct {
 	// A read that reports no version is matched by size, so each put of a key needs its own.
 	WriteID client.WriteID `json:"write_id,omitzero"`
 	Size    int64          `json:"size,omitempty"`
+	// ContentID is set in a put that repeats the bytes of an earlier one. It is the first such put's write ID.
+	ContentID client.WriteID `json:"content_id,omitzero"`
 
-	// IsWriteOnce marks a put that must fail if the key has ever existed: its size, and so its content, is unique.
+	// IsImmutable marks a put whose version only the same bytes may replace.
+	IsImmutable bool `json:"is_immutable,omitempty"`
+	// IsWriteOnce marks a put that must fail if the key has ever held other bytes.
 	IsWriteOnce  bool   `json:"is_write_once,omitempty"`
 	IfAbsent     bool   `json:"if_absent,omitempty"`
 	IfVersion    uint64 `json:"if_version,omitempty"`
@@ -88,6 +96,8 @@ const (
 	Reclamation     Promise = "reclamation"
 	Retention       Promise = "retention"
 	Listing         Promise = "listing"
+	Watch           Promise = "watch"
+	Immutability    Promise = "immutability"
 	Healing         Promise = "healing"
 	Progress        Promise = "progress"
 	// ClockTolerance means that the wrong clock of one server makes no valid write fail.

@@ -42,6 +42,8 @@ func mergeCalls(calls []Operation) (Operation, *Violation) {
 		if call.Kind != Resolve && call.Result != Refused {
 			write.Kind, write.Size, write.IfAbsent, write.IfVersion = call.Kind, call.Size, call.IfAbsent, call.IfVersion
 			write.IsWriteOnce = call.IsWriteOnce
+			write.IsImmutable = call.IsImmutable
+			write.ContentID = call.ContentID
 			write.Call = min(write.Call, call.Call)
 		}
 		if !call.Result.IsDefinite() {
@@ -72,22 +74,9 @@ func isConditionMet(write Operation, currentVersion uint64) bool {
 	return (!write.IfAbsent || currentVersion == 0) && (write.IfVersion == 0 || write.IfVersion == currentVersion)
 }
 
-func isPut(write Operation) bool { return write.Kind == Put }
-
-// isFailureJustified reports whether a write's condition or the write-once rule explains its failed precondition.
+// isFailureJustified reports whether a write's condition or immutable content explains its failed precondition.
 func isFailureJustified(failed Operation, commits []Operation) bool {
-	if !isConditionMet(failed, failed.PreviousVersion) {
-		return true
-	}
-	if !failed.IsWriteOnce {
-		return false
-	}
-	if failed.PreviousVersion != 0 {
-		return true
-	}
-	// The key was absent, so its only put must have been deleted before the reply.
-	deleteIndex := slices.IndexFunc(commits, isPut) + 1
-	return deleteIndex > 0 && deleteIndex < len(commits) && commits[deleteIndex].Call < failed.Return
+	return !isConditionMet(failed, failed.PreviousVersion) || (isPut(failed) && conflictsWithContent(failed, commits))
 }
 
 // orderCommits returns the committed writes by version, and checks each against its predecessor.
@@ -95,13 +84,8 @@ func orderCommits(writes []Operation) ([]Operation, *Violation) {
 	commits := slices.DeleteFunc(slices.Clone(writes), func(write Operation) bool { return write.Result != Committed })
 	slices.SortFunc(commits, func(a, b Operation) int { return cmp.Compare(a.Version, b.Version) })
 	var lastVersion, currentVersion uint64
-	firstPutIndex := slices.IndexFunc(commits, isPut)
-	for index, commit := range commits {
+	for _, commit := range commits {
 		switch {
-		case commit.IsWriteOnce && index > firstPutIndex:
-			return nil, NewViolation(OneWinner,
-				"write ID %s committed version %d of a write-once key that had version %d",
-				commit.WriteID, commit.Version, commits[firstPutIndex].Version)
 		case commit.Version == lastVersion:
 			return nil, NewViolation(Linearizability, "write ID %s got version %d, which is not unique", commit.WriteID, commit.Version)
 		case !isConditionMet(commit, currentVersion):
@@ -114,5 +98,5 @@ func orderCommits(writes []Operation) ([]Operation, *Violation) {
 			currentVersion = 0
 		}
 	}
-	return commits, nil
+	return commits, checkImmutability(commits)
 }

@@ -8,10 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/bench/payload"
 	"github.com/curlew-genomics/cpstore/test/history"
 )
 
@@ -41,38 +38,29 @@ type key struct {
 	finishedWrites []write
 	// newest is the first reply with the highest version.
 	newest history.Operation
+	// contentCount is the number of different contents that puts have drawn.
+	contentCount int
+	// contentIDsByWriteID has the puts that repeat earlier bytes.
+	contentIDsByWriteID map[client.WriteID]client.WriteID
+	lastCommittedPut    history.Operation
+	// Once the key is retired, retiredPuts replaces its history. A watch may still report those puts.
+	isRetired   bool
+	retiredPuts []putSummary
+}
+
+type putSummary struct {
+	version uint64
+	writeID client.WriteID
+	size    int64
+}
+
+func summarizePut(put history.Operation) putSummary {
+	return putSummary{put.Version, put.WriteID, put.Size}
 }
 
 func (k *key) getBucketName() string { return k.group.bucket.name }
 
 func (k *key) getPath() string { return k.getBucketName() + "/" + k.name }
-
-// reserveSize returns the first size from size on that no other put of the key has.
-func (k *key) reserveSize(size int64) int64 {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	for k.usedSizes[size] {
-		size++
-	}
-	k.usedSizes[size] = true
-	return size
-}
-
-// hasSingleContent reports whether at most one put can have committed. The puts of a private group reserve no size.
-func (k *key) hasSingleContent() bool {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return k.group.bucket.isWriteOnce || (len(k.usedSizes) == 1)
-}
-
-// getContent derives a put's bytes from what a reader learns about it, so the reader can verify any range.
-func (k *key) getContent(writeID client.WriteID, size int64) payload.Value {
-	seed := xxh3.Hash(writeID[:])
-	if k.hasDerivedWriteIDs {
-		seed = uint64(size)
-	}
-	return payload.Value{KeyHash: xxh3.HashString(k.name), Seed: seed, Size: size}
-}
 
 func (k *key) addFinishedWrite(finished write) {
 	k.mutex.Lock()
@@ -108,10 +96,43 @@ func (k *key) isSettled(writeID client.WriteID) bool {
 	return k.isSettledByID[writeID]
 }
 
-func (k *key) getOperations() []history.Operation {
+// takeHistory retires the key and returns its history.
+func (k *key) takeHistory() []history.Operation {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return slices.Clone(k.operations)
+	operations := k.operations
+	for _, put := range history.ListCommittedPuts(operations) {
+		k.retiredPuts = append(k.retiredPuts, summarizePut(put))
+	}
+	k.isRetired = true
+	k.resetHistory()
+	return operations
+}
+
+// resetHistory requires mutex, or a key that is not yet shared.
+func (k *key) resetHistory() {
+	k.operations = nil
+	k.finishedWrites = nil
+	k.usedSizes = map[int64]bool{}
+	k.isSettledByID = map[client.WriteID]bool{}
+	k.contentIDsByWriteID = map[client.WriteID]client.WriteID{}
+}
+
+func (k *key) getNewestVersion() uint64 {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.newest.Version
+}
+
+// addEvent adds event to the history. If the key is retired, it instead reports whether a put matches event.
+func (k *key) addEvent(event history.Operation) (isAccepted bool) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.isRetired {
+		return slices.Contains(k.retiredPuts, summarizePut(event))
+	}
+	k.operations = append(k.operations, event)
+	return true
 }
 
 // group is the keys under one prefix. It is hot for a number of calls, then cold for
@@ -120,6 +141,8 @@ type group struct {
 	bucket *bucket
 	prefix string
 	keys   [keysPerGroup]*key
+	// repeatsContent makes some puts immutable, and gives some the size or the bytes of an earlier one.
+	repeatsContent bool
 	// remainingCallCount is guarded by keySpace.mutex.
 	remainingCallCount int
 	userCount          atomic.Int64
@@ -133,6 +156,8 @@ type keySpace struct {
 	hotBuckets [hotGroupCount]*bucket
 	// recreatedCallCount is the number of further calls that go to the group at recreatedSlotIndex.
 	recreatedCallCount atomic.Int64
+	// keysByName maps each name that was ever used to its *key.
+	keysByName sync.Map
 
 	mutex      sync.Mutex
 	hotGroups  [hotGroupCount]*group
@@ -150,12 +175,21 @@ func (s *keySpace) newPrivateGroup(parent *bucket) *group {
 func (s *keySpace) newGroupLocked(parent *bucket) *group {
 	s.groupCount++
 	created := &group{bucket: parent, prefix: fmt.Sprintf("%s%07d/", s.prefix, s.groupCount)}
+	created.repeatsContent = s.groupCount%3 == 0
 	for index := range created.keys {
-		created.keys[index] = &key{
-			name: fmt.Sprintf("%sk%d", created.prefix, index), group: created, usedSizes: map[int64]bool{}, isSettledByID: map[client.WriteID]bool{},
-		}
+		k := &key{name: fmt.Sprintf("%sk%d", created.prefix, index), group: created}
+		k.resetHistory()
+		created.keys[index] = k
+		s.keysByName.Store(k.name, k)
 	}
 	return created
+}
+
+// findKey returns nil for a name that was never used.
+func (s *keySpace) findKey(name string) *key {
+	value, _ := s.keysByName.Load(name)
+	found, _ := value.(*key)
+	return found
 }
 
 // acquireKey returns a key whose group is not retired before releaseKey. One key in eight is cold.

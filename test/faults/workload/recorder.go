@@ -63,6 +63,9 @@ func (r *recorder) addOperation(k *key, operation history.Operation) {
 		return
 	}
 	k.seenVersion.Store(operation.Version)
+	if (operation.Kind == history.Put) && (operation.Result == history.Committed) {
+		k.lastCommittedPut = operation
+	}
 	if operation.Version > k.newest.Version {
 		k.newest = operation
 	} else if operation.Result == history.Found && operation.Version < k.newest.Version && operation.Call > k.newest.Return {
@@ -122,11 +125,11 @@ func (r *recorder) GetReport() Report {
 	return report
 }
 
-// checkGroup checks the complete histories of a group, and saves those with a violation.
+// checkGroup retires the keys of a group, checks their complete histories, and saves those with a violation.
 func (r *recorder) checkGroup(checked *group) {
 	definiteCalls := map[int64]bool{}
 	for _, k := range checked.keys {
-		operations := k.getOperations()
+		operations := k.takeHistory()
 		if violation := history.CheckKey(operations, checkTimeout); violation != nil {
 			r.AddViolation(violation.Promise, "key %s: %s; history: %s", k.name, violation.Message, r.saveHistory(k, operations))
 		}

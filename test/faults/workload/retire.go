@@ -97,6 +97,9 @@ func (w *Workload) deleteKey(ctx context.Context, target nativeStore, k *key) hi
 // retireGroup verifies a group, deletes its objects and checks its histories. After an error it may be called again.
 func (w *Workload) retireGroup(random *rand.Rand, retired *group) error {
 	presentKeys, err := w.verifyGroup(random, retired)
+	if err == nil {
+		err = w.waitForEvents(presentKeys)
+	}
 	if err != nil {
 		return err
 	}
@@ -144,6 +147,9 @@ func (w *Workload) finishGroups(groups []*group, finish func(*rand.Rand, *group)
 			if errors.Is(err, client.ErrUnreadable) {
 				promise = history.Durability
 			}
+			if errors.Is(err, errEventMissed) {
+				promise = history.Watch
+			}
 			w.AddViolation(promise, "after the faults ended: %v", err)
 			w.checkGroup(remaining)
 			return nil
@@ -170,6 +176,7 @@ func (w *Workload) VerifyObjects() int64 {
 func (w *Workload) RetireObjects() {
 	w.finishGroups(w.keys.listGroups(), w.retireGroup)
 	w.goroutines.Wait()
+	w.stopWatchers()
 	w.removeBucket(w.buckets.recreated)
 	w.removeWriteOnceBucket()
 	if err := w.abortUploads(w.sessions[0].Load()); err != nil {

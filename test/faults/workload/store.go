@@ -71,7 +71,7 @@ func (s nativeStore) putParts(
 		}
 	}
 	info, err := s.CompleteUpload(ctx, k.getBucketName(), k.name, upload.UploadID, finished,
-		client.CompleteOptions{Identity: options.Identity, Condition: options.Condition})
+		client.CompleteOptions{Identity: options.Identity, Condition: options.Condition, IsImmutable: options.IsImmutable})
 	return info.Version, err
 }
 

@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
 	"net/url"
@@ -47,6 +48,7 @@ type Workload struct {
 	options  Options
 	keys     keySpace
 	buckets  bucketSet
+	watchers watcherSet
 	sessions []atomic.Pointer[session]
 	// Each of these bounds the calls of one kind that run beside the workers.
 	slowReadSlots, heldPutSlots, waitSlots, sequenceSlots, retirementSlots chan struct{}
@@ -71,6 +73,7 @@ func Start(options Options) (*Workload, error) {
 		sequenceSlots: newSlots(), buckets: newBucketSet(options),
 	}
 	w.wrongClocks.faultCountsByName = map[string]int{}
+	w.watchers.ctx, w.watchers.cancel = context.WithCancel(context.Background())
 	w.keys.hotBuckets = w.buckets.listHotBuckets()
 	w.burstStarted.Store(new(make(chan struct{})))
 	for index := range w.sessions {
@@ -83,10 +86,11 @@ func Start(options Options) (*Workload, error) {
 		w.Close()
 		return nil, err
 	}
+	random := rand.New(rand.NewPCG(options.Seed, math.MaxUint64))
+	w.startWatchers(random)
 	for index := range options.WorkerCount {
 		w.goroutines.Go(func() { w.runWorker(rand.New(rand.NewPCG(options.Seed, uint64(index)+1))) })
 	}
-	random := rand.New(rand.NewPCG(options.Seed, math.MaxUint64))
 	for _, deleted := range []*bucket{w.buckets.writeOnce, w.buckets.recreated} {
 		deleter := &bucketDeleter{Workload: w, random: forkRandom(random), bucket: deleted}
 		w.goroutines.Go(deleter.run)
@@ -111,6 +115,7 @@ func (w *Workload) Stop() {
 
 // Close closes the clients. It requires Stop.
 func (w *Workload) Close() {
+	w.stopWatchers()
 	for index := range w.sessions {
 		w.sessions[index].Load().close()
 	}
@@ -217,10 +222,14 @@ func (w *Workload) runCall(random *rand.Rand, k *key) {
 		caller := w.pickSession(random)
 		ctx, cancel := caller.newCallContext(random)
 		defer cancel()
-		if draw < 40 {
-			w.listPage(ctx, random, caller.pickStore(random), k.group)
-		} else {
+		switch {
+		case draw >= 40:
 			w.statKey(ctx, caller.pickStore(random), k)
+		case k.group.repeatsContent:
+			// An S3 listing has no versions, and the sizes of this group identify no put.
+			w.listPage(ctx, random, caller.native, k.group)
+		default:
+			w.listPage(ctx, random, caller.pickStore(random), k.group)
 		}
 	case draw < 66:
 		w.runRead(random, k, &client.Range{Offset: random.Int64N(1 << (1 + random.IntN(17))), Length: 1 + random.Int64N(96<<10)})

@@ -56,19 +56,18 @@ func (w *Workload) newWrite(random *rand.Rand, k *key, kind history.Kind) write 
 		created.IfAbsent = kind == history.Put
 	}
 	if kind == history.Put {
-		created.IsWriteOnce = k.group.bucket.isWriteOnce
-		created.Size = k.reserveSize(w.drawSize(random))
-		if created.Size > s3MinPartBytes && random.IntN(2) == 0 {
-			created.partSize = s3MinPartBytes
-		} else if created.Size > 0 && random.IntN(40) == 0 {
-			created.partSize = created.Size/(1+random.Int64N(3)) + 1
-		}
+		w.drawContent(random, &created)
 	}
 	return created
 }
 
 func (r write) getPutOptions() client.PutOptions {
-	return client.PutOptions{Identity: client.Identity{WriteID: r.WriteID}, Condition: client.Condition{IfAbsent: r.IfAbsent, IfVersion: r.IfVersion}, Size: r.Size}
+	return client.PutOptions{
+		Identity:    client.Identity{WriteID: r.WriteID},
+		Condition:   client.Condition{IfAbsent: r.IfAbsent, IfVersion: r.IfVersion},
+		Size:        r.Size,
+		IsImmutable: r.IsImmutable,
+	}
 }
 
 func (r write) newSource() *io.SectionReader { return r.key.getContent(r.WriteID, r.Size).NewReader() }
@@ -79,6 +78,10 @@ func (r write) getVariant() string {
 		return "contended put"
 	case r.identityKind != "":
 		return string(r.Kind) + " with " + string(r.identityKind)
+	case !r.ContentID.IsZero():
+		return "identical put"
+	case r.IsImmutable:
+		return "immutable put"
 	case r.Size > s3MinPartBytes && r.partSize == 0:
 		return "large put"
 	case r.partSize > 0:
@@ -133,7 +136,8 @@ func (w *Workload) runLateRetry(random *rand.Rand, k *key) {
 func (w *Workload) tryWrite(random *rand.Rand, request write) history.Result {
 	caller := w.pickSession(random)
 	target := caller.pickStore(random)
-	if request.partSize > 0 && request.partSize < min(request.Size, s3MinPartBytes) {
+	hasSmallParts := (request.partSize > 0) && (request.partSize < min(request.Size, s3MinPartBytes))
+	if hasSmallParts || request.IsImmutable {
 		target = caller.native
 	}
 	ctx, cancel := caller.newCallContext(random)
