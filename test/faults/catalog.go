@@ -62,6 +62,14 @@ var plansByKind = map[string]func(*fault){
 	"full-disk":           (*fault).planFullDisk,
 	"unwritable-disks":    (*fault).planUnwritableDisks,
 	"maintenance":         (*fault).planMaintenance,
+	"lost-segments":       func(f *fault) { f.planLostFiles(config.RoleStorage, true) },
+	"lost-files":          func(f *fault) { f.planLostFiles(f.pickDiskRole(), false) },
+	"copied-files":        (*fault).planCopiedFiles,
+	"read-only-disks":     (*fault).planReadOnlyDisks,
+	"blocked-log":         (*fault).planBlockedLog,
+	"flash-failure":       (*fault).planFlashFailure,
+	"cancelled-drain":     (*fault).planCancelledDrain,
+	"returned-disks":      (*fault).planReturnedDisks,
 	"slow-disk":           (*fault).planSlowDisk,
 }
 

@@ -61,6 +61,10 @@ func (r *run) recordDiskTimes(clusterMap *protocol.ClusterMap) {
 }
 
 func (r *run) mayHaveDrainedDisk(since time.Time) bool {
+	drainEnd := r.cancelledDrainEnd.Load()
+	if (drainEnd != nil) && drainEnd.After(since) {
+		return true
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	view, err := r.router.Refresh(ctx)

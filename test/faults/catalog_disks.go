@@ -14,6 +14,9 @@ import (
 // diskPickupTime is how long a running server may take to serve a disk that has returned.
 const diskPickupTime = 3 * time.Second
 
+// unmountedSuffix ends the path at which a disk is kept while it is not mounted.
+const unmountedSuffix = ".unmounted"
+
 // hangDetectionTime exceeds the time after which a server treats a disk as hung.
 const hangDetectionTime = 10 * time.Second
 
@@ -123,7 +126,7 @@ func (f *fault) planUnmountedDisk(isMountedLate bool) {
 		return
 	}
 	mountedPath := pickElement(f.random, target.Disks...)
-	unmountedPath := mountedPath + ".unmounted"
+	unmountedPath := mountedPath + unmountedSuffix
 	unmount := func() error { return target.renameDisk(mountedPath, unmountedPath) }
 	mount := func() error { return target.renameDisk(unmountedPath, mountedPath) }
 	f.inject = func() error {

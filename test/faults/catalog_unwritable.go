@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/test/history"
 )
 
 // planUnwritableDisks fills every disk of one role, or hangs its writes, and requires that reads succeed meanwhile.
@@ -16,7 +15,6 @@ func (f *fault) planUnwritableDisks() {
 	f.targets = f.listHosts(role)
 	f.isExclusive = true
 	f.duration += hangDetectionTime
-	readObjects := func(context.Context) error { return f.workload.ReadRandomObjects(f.random) }
 	f.inject = func() error {
 		for _, target := range f.targets {
 			err := f.addRules([]*host{target}, func(r *rules) {
@@ -36,8 +34,7 @@ func (f *fault) planUnwritableDisks() {
 			return nil
 		}
 		f.addUndo(func() error {
-			f.waitUntil(history.Progress, recoveryTimeout, f.prober.readEachShard)
-			f.waitUntil(history.Progress, recoveryTimeout, readObjects)
+			f.requireReads()
 			f.countAction("reads required with " + condition + " " + role + " disks")
 			return nil
 		})

@@ -47,6 +47,11 @@ func (n *nemesis) mayDamage(targets ...*host) bool {
 	return metadataCount <= int(n.settings.ReplicaCount/2) && n.countFragments(damaged) <= n.settings.ParityFragments
 }
 
+// hasCorruptedHost reports whether a server may exit or lose a disk at any time. No fault may be planned meanwhile.
+func (n *nemesis) hasCorruptedHost() bool {
+	return slices.ContainsFunc(n.hosts, func(listed *host) bool { return listed.isCorrupted })
+}
+
 // markDamaged requires mayDamage(target).
 func (f *fault) markDamaged(target *host, isCorrupting bool) {
 	target.wasEverDamaged = true

@@ -33,6 +33,8 @@ type host struct {
 	isDraining bool
 	// wasEverDamaged is set when a round that damages the server is planned.
 	wasEverDamaged bool
+	// fileLossCount counts the planned faults that remove or truncate its files.
+	fileLossCount int
 
 	mutex sync.Mutex
 	// impairmentCount counts the faults that may keep readers from the host's fragments.

@@ -58,6 +58,8 @@ type rules struct {
 	Links       map[string]netfault.Rule
 	Disk        diskfault.Rules
 	ClockOffset time.Duration
+	// IsLogBlocked makes the writes to the log of a real process wait.
+	IsLogBlocked bool
 	// MachineLabel takes effect when the server starts. "" selects the server's name.
 	MachineLabel string
 }
@@ -74,6 +76,7 @@ type injector struct {
 	disk         *diskfault.Disk
 	clockOffset  atomic.Int64
 	machineLabel atomic.Value
+	isLogBlocked atomic.Bool
 }
 
 // newInjector passes onStep to netfault.NewLinks. It may be nil for a client.
@@ -86,6 +89,7 @@ func (i *injector) setRules(next rules) error {
 	i.disk.SetRules(next.Disk)
 	i.clockOffset.Store(int64(next.ClockOffset))
 	i.machineLabel.Store(next.MachineLabel)
+	i.isLogBlocked.Store(next.IsLogBlocked)
 	return nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cli/devcluster"
@@ -92,11 +93,23 @@ func (m *processMachine) powerOff(survivalProbability float64) error {
 
 func (m *processMachine) setPaused(isPaused bool) {
 	switch {
-	case m.isStopped:
+	case m.isStopped || m.node.Process.HasExited():
 	case isPaused:
 		m.node.Process.Signal(syscall.SIGSTOP)
+		m.waitUntilPaused()
 	default:
 		m.node.Process.Signal(syscall.SIGCONT)
+	}
+}
+
+// waitUntilPaused returns once every thread of the process has stopped, or the process has exited.
+func (m *processMachine) waitUntilPaused() {
+	var info unix.Siginfo
+	for {
+		err := unix.Waitid(unix.P_PID, m.node.Process.PID(), &info, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+		if !errors.Is(err, unix.EINTR) {
+			return // ECHILD follows an exit.
+		}
 	}
 }
 

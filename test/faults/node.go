@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -38,9 +39,18 @@ func getStepLogPath(server config.Server) string { return getRootDirectory(serve
 type controlledNode struct {
 	*injector
 	journal  *diskfault.Journal
-	logger   *slog.Logger
 	path     string
 	contents []byte
+}
+
+// blockingLog writes to standard error, but waits like a full pipe while the rules block the log.
+type blockingLog struct{ *injector }
+
+func (l blockingLog) Write(data []byte) (int, error) {
+	for l.isLogBlocked.Load() {
+		time.Sleep(controlPollInterval)
+	}
+	return os.Stderr.Write(data)
 }
 
 // RunNode runs the server of a configuration file as `cpstore node` does, on a
@@ -50,10 +60,6 @@ func RunNode(configPath string) error {
 	if err != nil {
 		return err
 	}
-	logger, closeLog := async.NewLogger(os.Stderr, func(destination io.Writer) slog.Handler {
-		return slog.NewTextHandler(destination, nil)
-	})
-	defer closeLog()
 	stepLog, err := os.OpenFile(getStepLogPath(nodeConfig.Server), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -62,9 +68,14 @@ func RunNode(configPath string) error {
 	controlled := &controlledNode{
 		injector: newInjector(func(name string) { fmt.Fprintln(stepLog, name) }),
 		journal:  diskfault.NewJournal(),
-		logger:   logger,
 		path:     getControlPath(nodeConfig.Server),
 	}
+	stderr := blockingLog{controlled.injector}
+	log.SetOutput(stderr) // Libraries use this logger by default.
+	logger, closeLog := async.NewLogger(stderr, func(destination io.Writer) slog.Handler {
+		return slog.NewTextHandler(destination, nil)
+	})
+	defer closeLog()
 	if err := controlled.applyControlFile(); err != nil {
 		return err
 	}
@@ -96,6 +107,6 @@ func (n *controlledNode) applyControlFile() error {
 		return n.setRules(next.Rules)
 	}
 	writeCount, err := n.journal.CutPower(next.SurvivalProbability)
-	n.logger.Info("power cut", "unsynced_write_count", writeCount, "error", err)
+	slog.New(slog.NewTextHandler(os.Stderr, nil)).Info("power cut", "unsynced_write_count", writeCount, "error", err)
 	return syscall.Kill(os.Getpid(), syscall.SIGKILL)
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
@@ -61,6 +62,8 @@ type run struct {
 	diskRemovalTimes sync.Map
 	// diskReplacementTimes maps a diskOpening to the time.Time at which a status first showed it as replaced.
 	diskReplacementTimes sync.Map
+	// cancelledDrainEnd is the time until which the last cancelled drain may have had effects, or nil.
+	cancelledDrainEnd atomic.Pointer[time.Time]
 
 	faultCountsMutex sync.Mutex
 	faultCounts      map[string]int
@@ -190,6 +193,7 @@ func (r *run) watchOrphans() (wait func()) {
 // requireCoverage fails a run in which a basic kind of call never succeeded.
 func (r *run) requireCoverage(hasGateways bool) {
 	names := []string{"put: committed", "conditional put: committed", "delete: committed", "get: found", "range get: found", "stat: found", "list: found"}
+	names = append(names, "watch event")
 	if hasGateways {
 		names = append(names, "s3 put: committed", "s3 get: found")
 	}

@@ -27,6 +27,10 @@ type Rules struct {
 	IsWriteRefused bool `json:",omitempty"`
 	// ErrorDirectory, if set, limits IsSyncFailing and IsWriteRefused to the paths that start with it.
 	ErrorDirectory string `json:",omitempty"`
+	// FullDirectory, if set, has no free space, and the writes below it fail with ENOSPC.
+	FullDirectory string `json:",omitempty"`
+	// Every change at or below one of the ReadOnlyDirectories fails with EROFS, also through an open file.
+	ReadOnlyDirectories []string `json:",omitempty"`
 	// The changes to the open files below HungDirectory do not return. With AreReadsHung, nor do reads of data files.
 	HungDirectory string `json:",omitempty"`
 	AreReadsHung  bool   `json:",omitempty"`
@@ -35,6 +39,10 @@ type Rules struct {
 	// A misplaced write lands at another offset of its file, and a torn one lacks its end. Both report success.
 	MisplacedWriteProbability float64 `json:",omitempty"`
 	TornWriteProbability      float64 `json:",omitempty"`
+}
+
+func (r *Rules) isInFullDirectory(path string) bool {
+	return (r.FullDirectory != "") && isWithin(path, r.FullDirectory)
 }
 
 // Disk holds the rules of one machine.
@@ -71,7 +79,8 @@ func (f *faultyFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 		usage.AvailBytes = usage.TotalBytes / 5
 		usage.UsedBytes = usage.TotalBytes - usage.AvailBytes
 	}
-	if f.disk.rules.Load().IsFull {
+	rules := f.disk.rules.Load()
+	if rules.IsFull || rules.isInFullDirectory(path) {
 		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
 	}
 	return usage, err
@@ -87,6 +96,13 @@ func (f *faultyFS) wrapFile(path string, open func() (vfs.File, error)) (vfs.Fil
 		return nil, err
 	}
 	return &file{File: inner, handle: handle{f, path, changes}}, nil
+}
+
+func (f *faultyFS) wrapWritableFile(path string, open func() (vfs.File, error)) (vfs.File, error) {
+	if err := f.disk.checkWritable("open", path); err != nil {
+		return nil, err
+	}
+	return f.wrapFile(path, open)
 }
 
 func (f *faultyFS) wrapDataFile(path string, open func(string) (filesystem.DataFile, error)) (filesystem.DataFile, error) {
@@ -107,11 +123,11 @@ func (f *faultyFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 			return nil, err
 		}
 	}
-	return f.wrapFile(path, func() (vfs.File, error) { return f.FS.Create(path, category) })
+	return f.wrapWritableFile(path, func() (vfs.File, error) { return f.FS.Create(path, category) })
 }
 
 func (f *faultyFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return f.wrapFile(path, func() (vfs.File, error) { return f.FS.OpenReadWrite(path, category, options...) })
+	return f.wrapWritableFile(path, func() (vfs.File, error) { return f.FS.OpenReadWrite(path, category, options...) })
 }
 
 func (f *faultyFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -126,6 +142,9 @@ func (f *faultyFS) OpenDir(path string) (vfs.File, error) {
 }
 
 func (f *faultyFS) CreateDataFile(path string) (filesystem.DataFile, error) {
+	if err := f.disk.checkWritable("open", path); err != nil {
+		return nil, err
+	}
 	return f.wrapDataFile(path, f.FS.CreateDataFile)
 }
 
@@ -134,15 +153,16 @@ func (f *faultyFS) OpenDataFile(path string) (filesystem.DataFile, error) {
 }
 
 func (f *faultyFS) Rename(oldPath, newPath string) error {
-	return f.journal.renamePath(oldPath, newPath, func() error { return f.FS.Rename(oldPath, newPath) })
+	rename := f.disk.guardChange("rename", oldPath, func() error { return f.FS.Rename(oldPath, newPath) })
+	return f.journal.renamePath(oldPath, newPath, rename)
 }
 
 func (f *faultyFS) Remove(path string) error {
-	return f.journal.removePath(path, func() error { return f.FS.Remove(path) })
+	return f.journal.removePath(path, f.disk.guardChange("remove", path, func() error { return f.FS.Remove(path) }))
 }
 
 func (f *faultyFS) RemoveAll(path string) error {
-	return f.journal.removePath(path, func() error { return f.FS.RemoveAll(path) })
+	return f.journal.removePath(path, f.disk.guardChange("remove", path, func() error { return f.FS.RemoveAll(path) }))
 }
 
 // handle is what both kinds of open file share.
@@ -184,9 +204,12 @@ func (h *handle) syncFile(sync func() error) error {
 // writeFile calls write with the offset and the length that the rules allow.
 func (h *handle) writeFile(offset, length int64, write func(offset, length int64) error) error {
 	h.owner.disk.waitWhileHung(h.path, false)
+	if err := h.owner.disk.checkWritable("write", h.path); err != nil {
+		return err
+	}
 	rules := h.getRules()
 	switch {
-	case rules.IsWriteRefused && strings.HasPrefix(h.path, rules.ErrorDirectory):
+	case rules.IsWriteRefused && strings.HasPrefix(h.path, rules.ErrorDirectory), rules.isInFullDirectory(h.path):
 		return &fs.PathError{Op: "write", Path: h.path, Err: syscall.ENOSPC}
 	case rules.MisplacedWriteProbability > 0 && rand.Float64() < rules.MisplacedWriteProbability:
 		offset = max(offset-(1+rand.Int64N(64))*filesystem.PageSize, offset%filesystem.PageSize)
@@ -248,9 +271,11 @@ func (f *dataFile) SyncData() error { return f.syncFile(f.DataFile.SyncData) }
 
 func (f *dataFile) PunchHole(offset, length int64) error {
 	f.owner.disk.waitWhileHung(f.path, false)
-	return f.owner.journal.runPowered(func() error { return f.DataFile.PunchHole(offset, length) })
+	punch := f.owner.disk.guardChange("fallocate", f.path, func() error { return f.DataFile.PunchHole(offset, length) })
+	return f.owner.journal.runPowered(punch)
 }
 
 func (f *dataFile) Truncate(size int64) error {
-	return f.owner.journal.runPowered(func() error { return f.DataFile.Truncate(size) })
+	truncate := f.owner.disk.guardChange("truncate", f.path, func() error { return f.DataFile.Truncate(size) })
+	return f.owner.journal.runPowered(truncate)
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"syscall"
 	"testing"
 
@@ -69,7 +70,7 @@ func TestRulesAndFlipsChangeFiles(t *testing.T) {
 		disk.SetRules(rules)
 		require.NoError(t, file.Truncate(0))
 		require.NoError(t, file.WriteVectorAt([][]byte{written}, offset))
-		require.Equal(t, rules == Rules{}, isIntact())
+		require.Equal(t, reflect.DeepEqual(rules, Rules{}), isIntact())
 	}
 	require.Equal(t, 3, FlipBits(memory, "/", rand.New(rand.NewPCG(1, 1)), 1<<10, 3))
 	require.False(t, isIntact())

@@ -12,7 +12,9 @@ type mutant struct {
 	// The flags of TestSimulatedCluster and of `cpfault local` follow the common ones, and override them.
 	simulatedFlags, processFlags []string
 	// needsManySeeds marks a mutant that most seeds miss.
-	needsManySeeds   bool
+	needsManySeeds bool
+	// needsProcesses marks a mutant whose fault has no effect in simulation.
+	needsProcesses   bool
 	expectedPromises []history.Promise
 	// substitutions also disable the assertions that restate the mechanism, so that the checks must find its absence.
 	substitutions []substitution
@@ -20,6 +22,11 @@ type mutant struct {
 
 var ignoreCommitIndexInVotes = substitution{
 	"internal/metadata/multiraft/commit_index.go", "if m.commit > g.peerCommit.index {", "if false {",
+}
+
+var skipFileCheck = substitution{
+	"internal/base/filesystem/reachable_file.go",
+	"FileID, minBytes int64) error {", "FileID, minBytes int64) error { if true { return nil }",
 }
 
 var mutants = []mutant{
@@ -239,5 +246,62 @@ var mutants = []mutant{
 		needsManySeeds:   true,
 		expectedPromises: []history.Promise{history.Progress},
 		substitutions:    []substitution{ignoreCommitIndexInVotes},
+	},
+	{
+		name:             "lost-segment-check",
+		faultKinds:       "lost-segments",
+		simulatedFlags:   []string{"-duration=4m", "-lease=15s"},
+		expectedPromises: []history.Promise{history.Durability},
+		substitutions:    []substitution{skipFileCheck},
+	},
+	{
+		name:             "copied-file-check",
+		faultKinds:       "copied-files",
+		simulatedFlags:   []string{"-duration=0s"},
+		expectedPromises: []history.Promise{history.Durability},
+		substitutions:    []substitution{skipFileCheck},
+	},
+	{
+		name:             "log-queue",
+		faultKinds:       "blocked-log",
+		needsProcesses:   true,
+		expectedPromises: []history.Promise{history.Progress},
+		substitutions: []substitution{
+			{"internal/base/async/logger.go", "slog.New(newHandler(queue))", "slog.New(newHandler(destination))"},
+		},
+	},
+	{
+		name:             "watch-scan",
+		faultKinds:       "kill",
+		simulatedFlags:   []string{"-duration=4m"},
+		expectedPromises: []history.Promise{history.Watch},
+		// A cursor that precedes the change log resumes from its start. A new watch still scans.
+		substitutions: []substitution{
+			{"internal/metadata/watch_scan.go", "(position.NextIndex >= window.FirstIndex) && ", ""},
+		},
+	},
+	{
+		name:             "watch-commits-only",
+		faultKinds:       "delay",
+		simulatedFlags:   []string{"-duration=0s"},
+		processFlags:     []string{"--duration=0s"},
+		expectedPromises: []history.Promise{history.Watch},
+		// A put that fails its condition is reported too.
+		substitutions: []substitution{
+			{"internal/metadata/shard/commit.go", "\t\toutcome.ViolatesImmutability =", `
+				commit.Object.Version = t.index
+				commit.Object.WriteId = commit.Write.Id
+				t.changedKeys = append(t.changedKeys, ChangedKey{
+					BucketID: t.command.BucketId, Key: t.command.Key, Version: t.index, Object: commit.Object,
+				})
+				outcome.ViolatesImmutability =`},
+		},
+	},
+	{
+		name:             "inherited-immutability",
+		faultKinds:       "delay",
+		simulatedFlags:   []string{"-duration=4m"},
+		expectedPromises: []history.Promise{history.Immutability},
+		substitutions:    []substitution{{"internal/metadata/shard/commit.go", "commit.Object.IsImmutable = true", ""}},
 	},
 }

@@ -162,7 +162,9 @@ func TestMutantsAreDetected(t *testing.T) {
 		t.Skip("run `make mutants`")
 	}
 	for _, tested := range mutants {
-		t.Run(tested.name+"/simulated", tested.testInSimulation)
+		if !tested.needsProcesses {
+			t.Run(tested.name+"/simulated", tested.testInSimulation)
+		}
 		t.Run(tested.name+"/processes", tested.testOnProcesses)
 	}
 }
