@@ -116,7 +116,7 @@ func (f *fault) requireCompleteStripes(target *host) error {
 	return errors.Join(err, outage.undo())
 }
 
-// planReadOnlyDisks write-protects every storage disk, and requires that reads succeed, half of the time after a restart.
+// planReadOnlyDisks write-protects every storage disk, and requires that reads succeed, possibly after a restart.
 func (f *fault) planReadOnlyDisks() {
 	f.targets = f.listHosts(config.RoleStorage)
 	f.isExclusive = true

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"log"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -70,9 +69,7 @@ func RunNode(configPath string) error {
 		journal:  diskfault.NewJournal(),
 		path:     getControlPath(nodeConfig.Server),
 	}
-	stderr := blockingLog{controlled.injector}
-	log.SetOutput(stderr) // Libraries use this logger by default.
-	logger, closeLog := async.NewLogger(stderr, func(destination io.Writer) slog.Handler {
+	logger, closeLog := async.NewLogger(blockingLog{controlled.injector}, func(destination io.Writer) slog.Handler {
 		return slog.NewTextHandler(destination, nil)
 	})
 	defer closeLog()

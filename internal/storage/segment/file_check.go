@@ -57,7 +57,8 @@ func (s *Store) inspectSegment(segmentID uint32) error {
 	if file != nil {
 		expectedID = file.GetID()
 	}
-	err := filesystem.CheckFile(s.options.FS, s.getFilePath(segmentsDirectory, segmentID), expectedID, getOffset(usage.endPage))
+	path := s.getFilePath(segmentsDirectory, segmentID)
+	err := filesystem.CheckFile(s.options.FS, path, expectedID, getOffset(usage.endPage))
 	// The maintainer may have emptied and unlinked the segment meanwhile.
 	if s.index.getUsage(segmentID).fragmentCount == 0 {
 		return nil

@@ -70,8 +70,9 @@ func (s nativeStore) putParts(
 			return 0, err
 		}
 	}
-	info, err := s.CompleteUpload(ctx, k.getBucketName(), k.name, upload.UploadID, finished,
-		client.CompleteOptions{Identity: options.Identity, Condition: options.Condition, IsImmutable: options.IsImmutable})
+	info, err := s.CompleteUpload(ctx, k.getBucketName(), k.name, upload.UploadID, finished, client.CompleteOptions{
+		Identity: options.Identity, Condition: options.Condition, IsImmutable: options.IsImmutable,
+	})
 	return info.Version, err
 }
 
