@@ -2,6 +2,7 @@ package metadata_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,5 +58,40 @@ func TestCancelledDrainAcceptsFragmentsAgain(t *testing.T) {
 			f.GetNode(name).Kill()
 		}
 		f.requireContents()
+	})
+}
+
+// The shard's leader learns of the second drain while the entry that lifts the first one's fence is uncommitted.
+func TestDrainThatFollowsCancellationFencesDisk(t *testing.T) {
+	runSimulation(t, configureOneSpareServer, func(t *testing.T, f *fixture) {
+		f.putFullStripes("before-", 20)
+		target := admin.DrainTarget{DiskID: 1}
+		require.NoError(t, admin.StartDrain(t.Context(), f.router, target, false))
+		time.Sleep(10 * time.Second)
+
+		// Only the replication of this shard is delayed, not the delivery of the map.
+		view := f.refreshView()
+		controlNodeID := f.getNodeID(f.GetLeader(protocol.ControlGroupID))
+		isOnControlLeader := func(replica *protocol.Replica) bool { return replica.NodeID() == controlNodeID }
+		groupIndex := slices.IndexFunc(view.Groups(), func(group *protocol.Group) bool {
+			return !slices.ContainsFunc(group.Replicas, isOnControlLeader)
+		})
+		group := view.Groups()[groupIndex]
+		leaderName := f.GetLeader(group.Id).Config.Name
+		for _, replica := range group.Replicas {
+			f.Network.SetDelay(leaderName, view.Node(replica.NodeID()).Name, 300*time.Millisecond)
+		}
+		f.Network.SetDelay(leaderName, leaderName, 0)
+		require.NoError(t, admin.CancelDrain(t.Context(), f.router, target))
+		time.Sleep(100 * time.Millisecond)
+		require.NoError(t, admin.StartDrain(t.Context(), f.router, target, false))
+		time.Sleep(time.Second)
+
+		key := "late"
+		for f.computeShardID(key) != group.Id {
+			key += "x"
+		}
+		_, err := f.proposeCommand(f.router, f.newCommit(key, 1, 2, 3))
+		require.ErrorContains(t, err, "uses disk 1, which is draining")
 	})
 }

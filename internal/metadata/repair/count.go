@@ -104,29 +104,27 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 // fenceDisks records the map's draining and removed disks and its cancelled drains in the shard, and returns
 // the draining ones. No commit can name them afterwards, so a later scan misses none of their fragments.
 func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDiskIDs []uint32, _ error) {
-	fence, fencedDisks := &protocol.FenceDisks{}, l.machine.GetStats().FencedDisks
+	fence := &protocol.FenceDisks{}
+	// Only a removal in fencedDisks is final. An unapplied entry of an earlier count may set or lift any other fence.
+	fencedDisks := l.machine.GetStats().FencedDisks
 	for _, disk := range topology.view.Disks() {
 		switch state := topology.health[disk.Id].state; {
 		case state == protocol.State_STATE_DRAINING:
-			drainingDiskIDs = append(drainingDiskIDs, disk.Id)
-			if fencedDisks[disk.Id] < state {
-				fence.DrainingDiskIds = append(fence.DrainingDiskIds, disk.Id)
-			}
+			fence.DrainingDiskIds = append(fence.DrainingDiskIds, disk.Id)
 		case state == protocol.State_STATE_REMOVED && fencedDisks[disk.Id] < state:
 			fence.RemovedDiskIds = append(fence.RemovedDiskIds, disk.Id)
 		case (state < protocol.State_STATE_DRAINING) && (disk.DrainEpoch != 0):
-			// The fence of an interrupted count may be in the log and not yet in fencedDisks.
 			fence.UnfencedDiskIds = append(fence.UnfencedDiskIds, disk.Id)
 		}
 	}
 	// A command that passed its check under an earlier map either precedes the scan or is refused.
 	fence.MinPlacementEpoch = topology.minPlacementEpoch
 	if fence.SizeVT() == 0 {
-		return drainingDiskIDs, nil
+		return nil, nil
 	}
 	command := &protocol.Command{Operation: &protocol.Command_FenceDisks{FenceDisks: fence}}
 	command.PlacementEpoch = topology.view.Epoch()
-	return drainingDiskIDs, l.proposeCommand(ctx, command)
+	return fence.DrainingDiskIds, l.proposeCommand(ctx, command)
 }
 
 // summarizeStripes also clears the suspicion of each disk that has all its fragments.

@@ -108,6 +108,10 @@ func compareTopologies(previous, current *topology) (change topologyChange) {
 		previousDisk, previousHealth, health := previous.view.Disk(disk.Id), previous.health[disk.Id], current.health[disk.Id]
 		change.hasHealthChanged = change.hasHealthChanged || previousDisk == nil || health != previousHealth
 		change.isCountObsolete = change.isCountObsolete || (health.mustEvacuate() && !previousHealth.mustEvacuate())
+		// A cancellation and the next drain may arrive in one change, and invalidate the count of the first drain.
+		if disk.DrainEpoch != previousDisk.GetDrainEpoch() {
+			change.hasHealthChanged = true
+		}
 		if previousDisk != nil && disk.OpenCount > previousDisk.OpenCount {
 			change.hasReopenedDisk = true
 		}
