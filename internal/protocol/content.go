@@ -5,12 +5,15 @@ import "bytes"
 // HasSameContent reports whether two objects are known to have the same bytes. The checksum of a multipart
 // object depends on its part boundaries, so the weaker CRC decides for it, unless a writer has recorded none.
 func (o *Object) HasSameContent(other *Object) bool {
+	hasCRCs := (o.Crc64 != 0) && (other.Crc64 != 0)
 	switch {
+	case hasCRCs && (o.Crc64 != other.Crc64):
+		return false
 	case (o.Size != other.Size) || (len(o.Checksum) == 0) || (len(other.Checksum) == 0):
 		return false
 	case (o.Size == 0) || bytes.Equal(o.Checksum, other.Checksum):
 		return true
 	}
 	hasParts := (o.PartCount > 0) || (other.PartCount > 0)
-	return hasParts && (o.Crc64 != 0) && (o.Crc64 == other.Crc64)
+	return hasParts && hasCRCs
 }

@@ -20,6 +20,7 @@ func TestHasSameContent(t *testing.T) {
 		"other parts, other CRC":       {newObject(9, 1, 0, 7), newObject(9, 2, 3, 8), false},
 		"other parts, no CRCs":         {newObject(9, 1, 0, 0), newObject(9, 2, 3, 0), false},
 		"CRC collision without parts":  {newObject(9, 1, 0, 7), newObject(9, 2, 0, 7), false},
+		"hashes of the parts as bytes": {newObject(32, 1, 2, 7), newObject(32, 1, 0, 8), false},
 		"other size":                   {newObject(9, 1, 2, 7), newObject(8, 1, 2, 7), false},
 	} {
 		require.Equal(t, test.expected, test.first.HasSameContent(test.second), name)

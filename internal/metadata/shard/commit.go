@@ -40,8 +40,7 @@ func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
 	isConditionMet := commit.Condition.IsMet(previous.GetObject())
 	switch {
 	case !isConditionMet || t.violatesImmutability(previous, commit.Object):
-		outcome := newFailedOutcome(previous)
-		outcome.Receipt = commit.Receipt
+		outcome := t.addReceipt(newFailedOutcome(previous), commit)
 		outcome.ViolatesImmutability = isConditionMet && (t.getRevision() >= protocol.Revision2)
 		t.recordOutcome(write, fingerprint, outcome)
 		t.releaseStagedContent(commit)

@@ -23,3 +23,15 @@ func TestReceiptIsRecordedFromRevision1(t *testing.T) {
 	refused := applyPut(protocol.Revision1, protocol.MaxReceiptBytes+1)
 	require.Equal(t, protocol.Code_INVALID_ARGUMENT, refused.Error.GetCode())
 }
+
+func TestReceiptOfFailedPreconditionIsRecordedFromRevision1(t *testing.T) {
+	for revision, expectedReceipt := range map[uint32]string{protocol.Revision0: "", protocol.Revision1: "receipt"} {
+		r := newReplicaAtRevision(t, revision)
+		command := r.newPut("key")
+		command.GetCommit().Condition = &protocol.Condition{IfExists: true}
+		command.GetCommit().Receipt = []byte("receipt")
+		outcome := r.applyEntries(r.encodeCommand(command))[0].Outcome
+		require.Equal(t, protocol.OutcomeKind_OUTCOME_KIND_PRECONDITION_FAILED, outcome.Kind)
+		require.Equal(t, expectedReceipt, string(outcome.Receipt))
+	}
+}
