@@ -62,6 +62,10 @@ A hold until no stripe is degraded would deadlock where the repair needs the ret
 stripe. No hold for degraded stripes would lose the first disk's copies when servers are remounted seconds apart. So degraded stripes extend it for
 `repair_delay` only. Puts are limited to m fragments on held disks: otherwise neither set of mounts would make every object readable.
 
+The first version recognized a return only at the successor's path. Changing `disks` to another directory on 3 of 6 servers, and
+back after the repair, still made 20 of 20 objects unreadable. A lost disk that returns now replaces the disks whose paths its node
+no longer lists. Holding every lost disk that returns was rejected: the limit on puts would then follow each long outage of a rack.
+
 ## Labels
 
 A label could not change once a node held data, so a mistyped rack was permanent. Accepting the change is not enough, since stripes

@@ -180,3 +180,30 @@ func TestRemountThatHidesNewerObjectsIsReportedAndReversible(t *testing.T) {
 		f.putFullStripes("after-", 5)
 	})
 }
+
+// An edit of the disks setting hides stores as a mount does, although no store takes another's path.
+func TestObjectsAreRestoredAfterDisksSettingIsReverted(t *testing.T) {
+	runSimulation(t, configureSwaps(6, swapRepairDelay), func(t *testing.T, f *fixture) {
+		f.putFullStripes("before-", 20)
+		nodes := f.ListNodes(config.RoleStorage)[:3]
+		originalPaths := map[*simcluster.Node][]string{}
+		for _, node := range nodes {
+			node.Kill()
+			originalPaths[node] = node.Config.Disks
+			node.Config.Disks = []string{"/other"}
+			require.NoError(t, node.GetFileSystem().MkdirAll("/other", 0o700))
+			f.startNodes(node)
+			time.Sleep(2 * swapRepairDelay)
+			f.requireHealthWithin(time.Minute)
+		}
+		for _, node := range nodes {
+			node.Kill()
+			node.Config.Disks = originalPaths[node]
+		}
+		f.startNodes(nodes...)
+		time.Sleep(time.Minute)
+		require.Zero(t, f.runClusterCheck().UnreadableObjectCount)
+		f.requireCompleteRepair()
+		f.putFullStripes("after-", 5)
+	})
+}

@@ -145,26 +145,40 @@ func (d *draft) updateNode(node *protocol.Node, request *protocol.RegisterNodeRe
 	return node
 }
 
-func (d *draft) updateDisks(node *protocol.Node, listedDisks []*protocol.Disk) {
-	disks := d.listDisks(node.Id)
+// markAbsentDisks takes those of a node's disks offline that listedDisks lacks, and reports whether it replaced one.
+//
+// An absent disk may return, so it counts as replaced only if another store has its path, or if the node has a lost
+// disk again and no longer lists the path. That is a reverted edit of the disks setting, which acts as a remount does.
+func markAbsentDisks(disks, listedDisks []*protocol.Disk) (hasReplacedDisk bool) {
+	listsLostDisk := slices.ContainsFunc(listedDisks, func(listed *protocol.Disk) bool {
+		disk := findStore(disks, listed.StoreId)
+		return (disk.GetState() == stateLost) || disk.NeedsNewID()
+	})
 	for _, disk := range disks {
-		if disk.State == stateRemoved || findStore(listedDisks, disk.StoreId) != nil {
+		if (disk.State == stateRemoved) || (findStore(listedDisks, disk.StoreId) != nil) {
 			continue
 		}
-		// A missing disk may return. Only another store at its path shows that it was replaced.
 		disk.IsOffline = true
-		isAtItsPath := func(listed *protocol.Disk) bool { return listed.Path == disk.Path && listed.StoreId != 0 }
-		if isInService(disk.State) && slices.ContainsFunc(listedDisks, isAtItsPath) {
+		atPath := findRecord(listedDisks, func(listed *protocol.Disk) bool { return listed.Path == disk.Path })
+		isReplaced := (atPath.GetStoreId() != 0) || ((atPath == nil) && listsLostDisk)
+		if isInService(disk.State) && isReplaced {
 			disk.State = stateLost
 			disk.IsReplaced = true
+			hasReplacedDisk = true
 		}
 	}
+	return hasReplacedDisk
+}
+
+func (d *draft) updateDisks(node *protocol.Node, listedDisks []*protocol.Disk) {
+	disks := d.listDisks(node.Id)
+	hasReplacedDisk := markAbsentDisks(disks, listedDisks)
 	for _, listed := range listedDisks {
 		if listed.StoreId == 0 {
 			continue
 		}
 		disk := findStore(disks, listed.StoreId)
-		wasReplaced := disk.GetIsReplaced()
+		isReturned := disk.GetIsReplaced() || (hasReplacedDisk && (disk.GetState() == stateLost))
 		if disk.NeedsNewID() {
 			disk.StoreId = 0
 			disk = nil
@@ -173,7 +187,7 @@ func (d *draft) updateDisks(node *protocol.Node, listedDisks []*protocol.Disk) {
 			disk = &protocol.Disk{Id: uint32(len(d.Disks) + 1), NodeId: node.Id, StoreId: listed.StoreId, State: node.State}
 			d.Disks = append(d.Disks, disk)
 		}
-		if wasReplaced && (d.Settings.Revision >= protocol.Revision2) {
+		if isReturned && (d.Settings.Revision >= protocol.Revision2) {
 			disk.IsReturned = true
 		}
 		disk.Path, disk.IsOffline = listed.Path, listed.IsOffline
