@@ -51,7 +51,7 @@ type Outcome struct {
 	// PreviousVersion is the key's version before the write, or 0 if the key was absent.
 	PreviousVersion uint64
 	ModifiedAt      time.Time
-	// Receipt is CommitOptions.Receipt of the commit that decided the write. Servers of v0.1.0 record none.
+	// Receipt is CommitOptions.Receipt of the commit that decided the write.
 	Receipt string
 }
 

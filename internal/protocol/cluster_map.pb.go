@@ -749,7 +749,7 @@ type Disk struct {
 	// Grows each time the disk is opened. The shards then audit it, since it may have been rolled back.
 	// A registration repeats the value for a disk that has stayed open, and has 0 for any other.
 	OpenCount uint64 `protobuf:"varint,11,opt,name=open_count,json=openCount,proto3" json:"open_count,omitempty"`
-	// Its node has registered another store at its path. That may be a mistake, such as a wrong mount, so
+	// Its node has registered another store instead of it. That may be a mistake, such as a wrong mount, so
 	// the disk is active again if it returns. If it has been removed by then, its store gets a new disk ID.
 	IsReplaced bool `protobuf:"varint,12,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
 	// The mount point of path's file system. Empty if unknown, or if another store has been registered at path since.

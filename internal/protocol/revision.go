@@ -15,3 +15,10 @@ const (
 	// LatestRevision is the highest revision that this binary supports.
 	LatestRevision = Revision2
 )
+
+// NewRevision0Error refuses to run beside a node of v0.1.0, which cannot apply this release's log entries,
+// and sends neither digests nor read sessions.
+func NewRevision0Error(nodeName string) error {
+	return Errorf(Code_PRECONDITION_FAILED, "node %q runs v0.1.0, which cannot run beside a release after v0.2.0; "+
+		"upgrade every node to v0.2.0 first, or stop all nodes and start them on the new release", nodeName)
+}

@@ -1,6 +1,6 @@
 package rpc
 
-// announcementCallID marks a reply that belongs to no call. A client of v0.1.0 ignores it as a late reply.
+// announcementCallID marks a reply that belongs to no call.
 const announcementCallID = 0
 
 // Announce sends message to PoolOptions.OnAnnouncement of every connected client. The message is a hint,

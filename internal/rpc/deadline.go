@@ -8,7 +8,7 @@ import (
 )
 
 // timeoutShift is the position of a call's timeout in its call ID. The timeout is in milliseconds and relative,
-// so that it needs no common clock. 0 means none. A server of v0.1.0 treats the whole ID as opaque.
+// so that it needs no common clock. 0 means none.
 const timeoutShift = 48
 
 // encodeTimeout returns the upper bits of the ID of a call with the given deadline, which may be zero.

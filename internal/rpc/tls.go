@@ -12,7 +12,7 @@ import (
 const (
 	// tlsHandshakeRecordType is the first byte that a TLS client sends.
 	tlsHandshakeRecordType = 0x16
-	// shortHandshakeProtocol is the ALPN name of the handshake of two messages, which v0.1.0 lacks.
+	// shortHandshakeProtocol is the ALPN name of the handshake of two messages.
 	shortHandshakeProtocol = "cpstore-short-handshake"
 	ticketKeyLabel         = "cpstore session ticket key"
 )

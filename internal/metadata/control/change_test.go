@@ -96,6 +96,20 @@ func TestDeletionIgnoresResultsOfEarlierGenerations(t *testing.T) {
 	require.True(t, f.Bucket(1).IsDeleted)
 }
 
+func TestUnsealingFromRevision0EndsOnlyWithItsGeneration(t *testing.T) {
+	f := newMapFixture(t)
+	f.createRunsBucket()
+	f.changeDraft(func(d *draft) {
+		d.Buckets[0].IsUnsealing = true
+		d.Buckets[0].SealGeneration = 2
+	})
+	f.advanceDeletion(1, roundSucceeded)
+	require.True(t, f.Bucket(1).IsUnsealing)
+	f.advanceDeletion(2, roundSucceeded)
+	require.False(t, isDeletionInProgress(f.Bucket(1)))
+	require.False(t, f.Bucket(1).IsDeleted)
+}
+
 func TestBucketCountIsLimited(t *testing.T) {
 	d := newDraft(newMapFixture(t).Delta(0))
 	d.rows = emptyRows{}

@@ -340,6 +340,7 @@ func TestThousandNodesShareEpochs(t *testing.T) {
 			calls.Go(func() {
 				time.Sleep(rand.N(2 * time.Second))
 				node := &protocol.Node{Name: fmt.Sprint("gateway-", index), Role: protocol.Role_ROLE_GATEWAY, Address: "gateway:80"}
+				node.Revision = protocol.LatestRevision
 				assert.NoError(t, c.callControl(router, protocol.Method_REGISTER_NODE, &protocol.RegisterNodeRequest{Node: node, StartId: 1}))
 			})
 		}

@@ -36,7 +36,9 @@ func newMetadataNode(number int, rack string) *protocol.Node {
 
 func newStorageNode(number int) *protocol.Node {
 	name := fmt.Sprintf("storage-%d", number)
-	return &protocol.Node{Name: name, Role: protocol.Role_ROLE_STORAGE, Address: name + ":1"}
+	return &protocol.Node{
+		Name: name, Role: protocol.Role_ROLE_STORAGE, Address: name + ":1", Revision: protocol.LatestRevision,
+	}
 }
 
 func newDisk(path string, storeID uint64) *protocol.Disk {

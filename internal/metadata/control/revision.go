@@ -14,8 +14,11 @@ func (d *draft) raiseRevision() {
 	d.Settings.Revision = max(d.Settings.Revision, revision)
 }
 
-// checkRevision refuses a metadata server that could not apply the cluster's log entries.
+// checkRevision refuses any node of v0.1.0, and a metadata server that could not apply the cluster's log entries.
 func (d *draft) checkRevision(node *protocol.Node) error {
+	if node.Revision == protocol.Revision0 {
+		return protocol.NewRevision0Error(node.Name)
+	}
 	if node.Role == protocol.Role_ROLE_METADATA && node.Revision < d.Settings.Revision {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"metadata server %q supports revision %d, but the cluster is at revision %d; install a newer release",

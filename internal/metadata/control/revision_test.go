@@ -54,3 +54,14 @@ func TestRevisionRisesOnlyAfterEveryMetadataServerSupportsIt(t *testing.T) {
 	require.NoError(t, f.commit(func(d *draft) error { return d.updateSettings(settings) }))
 	require.Equal(t, protocol.Revision2, f.Settings().Revision)
 }
+
+func TestStorageServerOfRevision0IsRefused(t *testing.T) {
+	f := newMapFixture(t)
+	node := newStorageNode(1)
+	node.Revision = protocol.Revision0
+	_, err := f.send(f.newRegistration(node))
+	require.ErrorContains(t, err, `node "storage-1" runs v0.1.0`)
+	node.Revision = protocol.Revision1
+	_, err = f.send(f.newRegistration(node))
+	require.NoError(t, err)
+}

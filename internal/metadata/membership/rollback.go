@@ -22,6 +22,8 @@ type witnessAnswer struct {
 	// storeID is the answering metadata server's own store; 0 for a storage server.
 	storeID        uint64
 	witnessedCount uint64
+	// isFromRevision0 means that a metadata server of v0.1.0 has answered.
+	isFromRevision0 bool
 }
 
 // checkForRollback waits until enough nodes have said that they saw no sync count above the store's.
@@ -33,13 +35,16 @@ func (m *Member) checkForRollback(ctx context.Context) error {
 	silenceLog := rate.Sometimes{Interval: waitLogInterval}
 	return m.pollUntil(ctx, "waiting for witnesses of the metadata store", func() (bool, error) {
 		m.collectAnswers(ctx, answers)
+		view := m.options.Router.View()
 		for nodeID, answer := range answers {
+			if answer.isFromRevision0 {
+				return false, protocol.NewRevision0Error(view.Node(nodeID).GetName())
+			}
 			if answer.witnessedCount > syncCount {
 				return false, fmt.Errorf("%w: it was rolled back to sync count %d, and node %d witnessed %d",
 					errUnusableStore, syncCount, nodeID, answer.witnessedCount)
 			}
 		}
-		view := m.options.Router.View()
 		if err := m.checkStoreIsCurrent(view); err != nil {
 			return false, err
 		}
@@ -108,6 +113,11 @@ func (m *Member) queryWitness(ctx context.Context, view *clustermap.View, node *
 	}
 	if response.Changes != nil {
 		m.options.Router.Install(response.Changes)
+	}
+	// v0.1.0 sends no name. After the migration, such a server cannot register, and must not stop the others.
+	isMigrated := view.Settings().Revision > protocol.Revision0
+	if (response.NodeName == "") && (node.Role == protocol.Role_ROLE_METADATA) && !isMigrated {
+		return witnessAnswer{isFromRevision0: true}, true
 	}
 	answer := witnessAnswer{storeID: peer.GetNode().GetStoreId(), witnessedCount: response.Count}
 	// Another node may have taken over the address, and must not be counted twice.
