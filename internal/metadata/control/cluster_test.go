@@ -330,7 +330,7 @@ func TestThousandNodesShareEpochs(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		nodeConfig := c.GetNode("storage-1").Config.GetClientConfig()
 		nodeConfig.Dial = c.NewClientConfig("fleet").Dial
-		router, err := config.Client(nodeConfig).NewRouter(nil)
+		router, err := nodeConfig.NewRouter(nil)
 		require.NoError(t, err)
 		defer router.Close()
 
