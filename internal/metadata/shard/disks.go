@@ -17,9 +17,6 @@ type DeleteQueue struct {
 	FragmentCount uint64
 	// FirstSequence is the lowest unacknowledged sequence number.
 	FirstSequence uint64
-	// onlyRow is the queue's row if it has just one, as it does while the disk keeps up.
-	// Reading and acknowledging that row then need no scan.
-	onlyRow string
 }
 
 func (s *Shard) loadDisks(r *reader) {
@@ -37,8 +34,8 @@ func decodeSequence(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(
 
 func (s *Shard) countDeletes(diskID uint32, sequence uint64, fragmentIDs []byte) {
 	queue, exists := s.deleteQueues[diskID]
-	if queue.onlyRow = ""; !exists {
-		queue.FirstSequence, queue.onlyRow = sequence, string(fragmentIDs)
+	if !exists {
+		queue.FirstSequence = sequence
 	}
 	queue.FragmentCount += uint64(len(fragmentIDs) / protocol.FragmentIDSize)
 	s.deleteQueues[diskID], s.hasDeleteQueuesChanged = queue, true
@@ -79,16 +76,8 @@ func (t *transaction) dropDeletes(diskID uint32, lastSequence uint64) {
 		return
 	}
 	t.hasDeleteQueuesChanged = true
-	if queue.onlyRow != "" {
-		t.deleteRow(t.makeDeleteKey(diskID, queue.FirstSequence))
-		delete(t.deleteQueues, diskID)
-		return
-	}
 	for key, value := range t.scanRange(t.makeDeleteBounds(diskID, queue.FirstSequence)) {
 		if queue.FirstSequence = decodeSequence(key); queue.FirstSequence > lastSequence {
-			if queue.FragmentCount == uint64(len(value)/protocol.FragmentIDSize) {
-				queue.onlyRow = string(value)
-			}
 			t.deleteQueues[diskID] = queue
 			return
 		}
@@ -142,11 +131,8 @@ func (t *transaction) unfenceDisks(diskIDs []uint32) {
 func (s *Shard) ReadDeleteQueue(db *pebble.DB, diskID uint32, afterSequence uint64, limit int) (fragmentIDs []byte, lastSequence uint64, err error) {
 	lastSequence = afterSequence
 	queue, exists := s.GetStats().DeleteQueues[diskID]
-	switch {
-	case !exists || queue.onlyRow != "" && queue.FirstSequence <= afterSequence:
+	if !exists {
 		return nil, lastSequence, nil
-	case queue.onlyRow != "":
-		return []byte(queue.onlyRow), queue.FirstSequence, nil
 	}
 	fragmentIDs, err = runQuery(s, db, func(r *reader) (ids []byte, _ error) {
 		for key, value := range r.scanRange(r.makeDeleteBounds(diskID, max(queue.FirstSequence, afterSequence+1))) {
