@@ -27,7 +27,6 @@ type Host struct {
 	metrics         *metrics
 	db              *pebble.DB
 	databaseOptions *pebble.Options
-	tablePacer      *tablePacer
 	storeID         uint64
 	// incarnation distinguishes this Open from every other.
 	incarnation uint64
@@ -103,10 +102,8 @@ func Open(options Options) (*Host, error) {
 	}
 	h.tasks.Go(h.loop.writeFrames)
 	h.tasks.Go(h.loop.run)
-	h.tasks.Go(h.flushOutgrownMemTables)
 	h.tasks.Go(h.watchSpace)
 	h.tasks.Go(h.compactWhileFull)
-	h.tasks.Go(func() { h.tablePacer.watchBacklog(h.ctx, h.db) })
 	return h, nil
 }
 

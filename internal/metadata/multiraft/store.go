@@ -124,8 +124,6 @@ func (h *Host) openDatabase() (err error) {
 	if err := filesystem.RemoveWriteAheadLogs(h.options.FS, h.getPath(stateDirectoryName)); err != nil {
 		return err
 	}
-	// Pebble removes tables by their paths, so it must not record that in a manifest that a restart would not find.
-	h.tablePacer = &tablePacer{FS: filesystem.ReachableFS{FS: h.options.FS}, writeSignal: make(chan struct{}, 1)}
 	h.databaseOptions = h.makeDatabaseOptions()
 	h.db, err = pebble.Open(h.getPath(stateDirectoryName), h.databaseOptions)
 	if err != nil {
@@ -144,7 +142,8 @@ func markCorruption(err error) error {
 func (h *Host) makeDatabaseOptions() *pebble.Options {
 	sizes := h.options.Sizes
 	options := &pebble.Options{
-		FS: h.tablePacer,
+		// Pebble removes tables by their paths, so it must not record that in a manifest that a restart would not find.
+		FS: filesystem.ReachableFS{FS: h.options.FS},
 		// Pinned: FormatNewest would let a dependency upgrade change the disk format.
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true, // The Raft log is replayed from the flushed applied indexes.
@@ -190,13 +189,6 @@ func (h *Host) makeDatabaseOptions() *pebble.Options {
 
 // flushDatabase makes every committed batch durable.
 func (h *Host) flushDatabase() error {
-	h.tablePacer.waiterCount.Add(1)
-	defer h.tablePacer.waiterCount.Add(-1)
-	return h.flushDatabasePaced()
-}
-
-// flushDatabasePaced is flushDatabase for a caller that delays no request.
-func (h *Host) flushDatabasePaced() error {
 	flushed, err := h.db.AsyncFlush()
 	if err != nil {
 		return err

@@ -145,7 +145,7 @@ func (l *eventLoop) startFlush() {
 		}
 	}
 	h.tasks.Go(func() {
-		err := h.flushDatabasePaced()
+		err := h.flushDatabase()
 		if err != nil {
 			h.fail(err)
 			return
