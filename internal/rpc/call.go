@@ -190,9 +190,12 @@ func (c *Call) answer(kind frameKind, message Message, payload *buffer.Buffer) {
 		// An error message is within every limit.
 		_ = c.encodeReply(kindError, ConvertError(err), nil)
 	}
+	openCallCount := c.finish()
 	mode := flushAsync
-	if c.finish() > 0 {
+	if openCallCount > 0 {
 		mode = flushBatched
+	} else if c.reply.costBytes <= smallReplyBytes {
+		mode = flushInline // No other reply can share the write, and waking a goroutine costs as much.
 	}
 	c.connection.send(&c.reply, mode)
 }
