@@ -101,10 +101,6 @@ func (b *balancer) balance(reports map[uint32]*protocol.GroupReport, load loadOb
 			unfinishedCount++
 		}
 	}
-	isSettled := unfinishedCount == 0 && len(stableGroups) == len(b.Groups)
-	if load.isSustained && isSettled && !slices.ContainsFunc(b.candidates, (*protocol.Node).GetIsSlow) {
-		b.startExchange(b.newLeaderPlacement(reports, load.rates))
-	}
 }
 
 // repair replaces one broken member, or adds a missing one.

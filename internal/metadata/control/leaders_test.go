@@ -39,10 +39,6 @@ func (m *raftModel) measureImbalance() float64 {
 	return float64(maxRate) * float64(len(shardCounts)) / float64(m.load.rates.sumRates())
 }
 
-func (m *raftModel) measureMaxPeerCount() int {
-	return slices.Max(slices.Collect(maps.Values(newLinkTable(m.Groups(), m.Settings()).peerCounts)))
-}
-
 func TestLeadersFollowLoadWithoutFlapping(t *testing.T) {
 	for seed := range uint64(3) {
 		m := newRaftModel(t, newTestSettings(256), make([]string, 32)...)
@@ -84,36 +80,6 @@ func TestLoadOfServerThatIsDownSpreadsBeyondItsPeers(t *testing.T) {
 		require.NotEqualValues(t, 5, group.PreferredLeaderNodeId)
 	}
 	require.Less(t, m.measureImbalance(), 1.15)
-}
-
-func TestHotShardsWithTheSameServersAreSeparated(t *testing.T) {
-	m := newRaftModel(t, newTestSettings(48), "a", "a", "a", "b", "b", "b", "c", "c", "c")
-	for _, group := range m.Groups()[:48] {
-		rate := uint32(100)
-		if slices.ContainsFunc(listReplicaIDs(group.Replicas), func(id uint64) bool { return id>>32 == 1 }) {
-			rate = 1000
-		}
-		m.load.rates = append(m.load.rates, rate)
-	}
-	m.runUntilStable()
-	require.Zero(t, m.addedCount, "a short load moved a replica")
-	require.Greater(t, m.measureImbalance(), 2.0)
-	m.load.isSustained = true
-	m.runUntilStable()
-	require.Less(t, m.measureImbalance(), 1.45)
-	m.requireFullyReplicated()
-	m.requireDistinctRacks()
-}
-
-func TestSustainedLoadReducesThePeersOfAnAddedServer(t *testing.T) {
-	m := newRaftModel(t, newTestSettings(256), make([]string, 31)...)
-	m.register(newMetadataNode(32, ""))
-	m.runUntilStable()
-	require.Greater(t, m.measureMaxPeerCount(), 20)
-	m.load = loadObservation{rates: newPeakRates(1), isSustained: true}
-	m.runUntilStable()
-	require.Less(t, m.measureMaxPeerCount(), 16)
-	m.requireFullyReplicated()
 }
 
 func TestReturnedServerLeadsItsShareOfLoadAndOfGroups(t *testing.T) {

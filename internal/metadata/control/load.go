@@ -10,9 +10,8 @@ import (
 
 const (
 	loadWindow = 5 * time.Second
-	// Leaders follow a load that lasted steadyWindowCount windows, and replicas one that lasted sustainedWindowCount.
-	steadyWindowCount    = 2
-	sustainedWindowCount = 24
+	// Leaders follow a load that lasted steadyWindowCount windows.
+	steadyWindowCount = 2
 	// minBalancedRate is the requests per second of the busiest leader below which a window counts as idle.
 	minBalancedRate = 1000
 	// idleTimeout of idle windows returns the leaders to equal counts.
@@ -41,8 +40,6 @@ func (r shardRates) sumRates() (sum int64) {
 type loadObservation struct {
 	// rates is nil unless the load is steady. A shard's rate is its minimum over the windows, which ignores bursts.
 	rates shardRates
-	// isSustained means that rates has held for sustainedWindowCount windows, which justifies copying data.
-	isSustained bool
 	// isIdle means that every window of the last idleTimeout was idle.
 	isIdle bool
 }
@@ -52,7 +49,7 @@ type loadTracker struct {
 	windowStart time.Time
 	// samples holds the present window, by shard ID.
 	samples map[uint32]loadSample
-	// windows holds the consecutive windows that were not idle, oldest first.
+	// windows holds the last consecutive windows that were not idle, oldest first.
 	windows     []shardRates
 	idleStart   time.Time
 	observation loadObservation
@@ -102,7 +99,7 @@ func (t *loadTracker) observeLoad(shardCount uint32, now time.Time) loadObservat
 	}
 	t.idleStart = now
 	t.windows = append(t.windows, rates)
-	t.windows = t.windows[max(len(t.windows)-sustainedWindowCount, 0):]
+	t.windows = t.windows[max(len(t.windows)-steadyWindowCount, 0):]
 	t.observation = summarizeWindows(t.windows)
 	return t.observation
 }
@@ -130,19 +127,14 @@ func summarizeWindows(windows []shardRates) loadObservation {
 	if len(windows) < steadyWindowCount {
 		return loadObservation{}
 	}
-	recentWindows := windows[len(windows)-steadyWindowCount:]
-	rates := computeMinRates(recentWindows)
-	for _, window := range recentWindows {
+	rates := computeMinRates(windows)
+	for _, window := range windows {
 		// The nodes' heartbeats cover different parts of a window in which the load starts or ends.
 		if 4*rates.sumRates() < 3*window.sumRates() {
 			return loadObservation{}
 		}
 	}
-	isSustained := len(windows) == sustainedWindowCount
-	for shardID, minRate := range computeMinRates(windows) {
-		isSustained = isSustained && rates[shardID]-minRate <= minRate/2+minBalancedRate/10
-	}
-	return loadObservation{rates: rates, isSustained: isSustained}
+	return loadObservation{rates: rates}
 }
 
 func computeMinRates(windows []shardRates) shardRates {

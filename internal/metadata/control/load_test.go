@@ -36,12 +36,12 @@ func (f *loadFixture) runLoad(duration time.Duration, rates ...uint64) (observed
 	return observed
 }
 
-func TestLoadIsSteadyThenSustainedThenIdle(t *testing.T) {
+func TestLoadIsSteadyThenIdle(t *testing.T) {
 	f := newLoadFixture()
 	require.Zero(t, f.runLoad(time.Minute+3*time.Second, 900, 10), "light load")
 	require.Zero(t, f.runLoad(7*time.Second, 5000, 200), "the first window is partial")
 	require.Equal(t, loadObservation{rates: shardRates{5000, 200}}, f.runLoad(loadWindow, 5000, 200))
-	require.True(t, f.runLoad(2*time.Minute, 5000, 200).isSustained)
+	require.Equal(t, shardRates{5000, 200}, f.runLoad(2*time.Minute, 5000, 200).rates)
 	require.Equal(t, shardRates{5000, 200}, f.runLoad(loadWindow, 5000, 1200).rates, "a burst")
 	require.Equal(t, loadObservation{rates: shardRates{5000, 1200}}, f.runLoad(loadWindow, 5000, 1200))
 	require.Zero(t, f.runLoad(idleTimeout-loadWindow))
