@@ -125,7 +125,7 @@ func (c countingConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-func TestBusyRaftLinkSendsTwoPacketsPerRoundTrip(t *testing.T) {
+func TestPacketsOfBusyRaftLinkDoNotGrowWithRequests(t *testing.T) {
 	var writeCount atomic.Int64
 	configure := func(options *simcluster.Options) {
 		options.ConfigureEnvironment = func(_ string, environment *node.Environment) {
@@ -133,10 +133,12 @@ func TestBusyRaftLinkSendsTwoPacketsPerRoundTrip(t *testing.T) {
 		}
 	}
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
-		const linkCount, roundTripCount = 6, 100
+		const linkCount, roundTripCount = 6, 30
+		// A round trip of 2 ms has four confirmation rounds and two proposal windows, each with its response.
+		const maxPacketCount = 2 * (4 + 2)
 		f.Network.SetDefaultDelay(linkDelay)
 		time.Sleep(3 * time.Second)
-		for index := range 40 {
+		for index := range 120 {
 			defer f.startRepeating(time.Duration(1+37*index)*time.Microsecond, func() {
 				_, err := f.store.Put(t.Context(), bucketName, fmt.Sprint(index), &bytes.Reader{}, client.PutOptions{})
 				assert.NoError(t, err)
@@ -144,9 +146,9 @@ func TestBusyRaftLinkSendsTwoPacketsPerRoundTrip(t *testing.T) {
 				assert.NoError(t, err)
 			})()
 		}
-		time.Sleep(200 * time.Millisecond)
+		time.Sleep(50 * time.Millisecond)
 		writeCount.Store(0)
 		time.Sleep(roundTripCount * 2 * linkDelay)
-		require.Less(t, float64(writeCount.Load()), 2.5*linkCount*roundTripCount)
+		require.Less(t, float64(writeCount.Load()), (maxPacketCount+0.5)*linkCount*roundTripCount)
 	})
 }
