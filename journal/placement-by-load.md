@@ -52,3 +52,17 @@ In that version the control leader alone counted 8 delayed heartbeats. A paused 
 among leaders: 2 of 40 simulations took over 20 s. Each server now reports the median of its last 9 samples, and the leader counts 4.
 That left 2 of 150. A slow server sees its peers flap, so it now hands over without waiting 3 s for a stable successor.
 Then none of 420 did.
+
+## Group counts
+
+After a power loss and a restart under load, one of three servers led 168 of 257 groups. Its load was right: light groups move first, so it had received
+all of them. But it would get two thirds of the requests as soon as other keys were hot. The placement's cost now includes the squared group counts.
+
+| Weight of the counts | Groups of the returned server, three assignments | Busiest of 32 servers, times the mean |
+|---|---|---|
+| 0 | 162 to 165 | 1.34 |
+| 1/16 (kept) | 115 to 116 | 1.39 |
+| 1/8 | 102 to 105 | 1.45 |
+| 1/4 | 94 to 96 | 1.43 |
+
+The exchanges of replicas were [later removed](metadata-mechanisms.md).

@@ -39,3 +39,5 @@ The cost: a closed loop of 32 clients on three servers, at an unstretched round 
 5,517, 5,587 and 5,467, while its Raft packets fell from 10,500 to 4,800 a second.
 On loopback, with six saturated cores, eight alternating pairs of 6 s gave a median of 13,700 ops/s paced (11,568 to 16,160) and 14,700
 unpaced (12,297 to 15,842). Each variant won four pairs on that shared machine, so a small loss there is neither shown nor excluded.
+
+Pacing was [later removed](metadata-mechanisms.md).
