@@ -39,12 +39,13 @@ type socket struct {
 	readBuffer   *buffer.Buffer
 	unread       []byte
 	readCallback func(fd uintptr) bool
+	pollCallback func(fd uintptr)
 	readTarget   []byte
 	readCount    int
 	readErrno    syscall.Errno
 
 	// Owned by the flushing goroutine.
-	writeCallback func(fd uintptr) bool
+	writeCallback func(fd uintptr)
 	writeVectors  []writeVector
 	writeCount    int
 	writeErrno    syscall.Errno
@@ -98,14 +99,7 @@ func (s *socket) receive(target []byte) (readCount int, err error) {
 	switch {
 	case err != nil:
 	case s.rawConn != nil:
-		s.readTarget = target
-		err = s.rawConn.Read(s.readCallback)
-		s.readTarget, readCount = nil, s.readCount
-		if err == nil && s.readErrno != 0 {
-			err = s.readErrno
-		} else if err == nil && readCount == 0 {
-			err = io.EOF
-		}
+		readCount, err = s.receiveFromDescriptor(target)
 	case target != nil:
 		readCount, err = io.ReadAtLeast(s.Conn, target, 1)
 	default:
@@ -123,6 +117,26 @@ func (s *socket) receive(target []byte) (readCount int, err error) {
 		s.receiveCount.Add(1)
 	}
 	return readCount, nil
+}
+
+func (s *socket) receiveFromDescriptor(target []byte) (readCount int, err error) {
+	s.readTarget = target
+	if s.polledReader != nil {
+		// Control skips the state of the runtime's poller, which a read that never waits does not need.
+		err = s.rawConn.Control(s.pollCallback)
+	} else {
+		err = s.rawConn.Read(s.readCallback)
+	}
+	s.readTarget = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case s.readErrno != 0:
+		return 0, s.readErrno
+	case s.readCount == 0:
+		return 0, io.EOF
+	}
+	return s.readCount, nil
 }
 
 func (s *socket) releaseReadBuffer() {

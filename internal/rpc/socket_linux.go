@@ -17,7 +17,7 @@ import (
 // rawSyscallBytes is the size up to which a non-blocking transfer is too short to tell the scheduler about.
 const rawSyscallBytes = 256 << 10
 
-type writeVector = syscall.Iovec
+type writeVector = unix.Iovec
 
 // GetDescriptorLimit returns the number of file descriptors that the process may open.
 func GetDescriptorLimit() int {
@@ -34,6 +34,7 @@ func (s *socket) useDescriptor(conn *net.TCPConn) {
 	s.rawConn, _ = conn.SyscallConn()
 	avoidSlowStart(s.rawConn)
 	s.readCallback = s.readDescriptor
+	s.pollCallback = func(fd uintptr) { s.readDescriptor(fd) }
 	s.writeCallback = s.writeDescriptor
 }
 
@@ -43,7 +44,7 @@ func (s *socket) readDescriptor(fd uintptr) bool {
 		s.readBuffer = buffer.Get(readBufferBytes)
 		target = s.readBuffer.Bytes
 	}
-	s.readCount, s.readErrno = transfer(syscall.SYS_READ, fd, unsafe.Pointer(&target[0]), len(target), len(target))
+	s.readCount, s.readErrno = transfer(unix.SYS_RECVFROM, fd, unsafe.Pointer(&target[0]), len(target), len(target))
 	if s.polledReader != nil {
 		// A short read has exhausted a stream socket: see epoll(7).
 		s.polledReader.isDrained = s.readCount < len(target)
@@ -56,16 +57,17 @@ func (s *socket) readDescriptor(fd uintptr) bool {
 	return true
 }
 
-// transfer runs read or writev on a non-blocking descriptor. For short transfers it bypasses the
-// scheduler, which would otherwise wake its monitor thread and hand the processor to another thread.
-func transfer(trap, fd uintptr, elements unsafe.Pointer, elementCount, byteCount int) (int, syscall.Errno) {
+// transfer runs recvfrom or sendmsg on a non-blocking socket; unlike read and writev, they skip the kernel's file
+// layer. data and lengthOrFlags are the second and third argument, and the rest are 0. For a small byteCount it
+// bypasses the scheduler, which would otherwise wake its monitor thread and hand the processor to another thread.
+func transfer(trap, fd uintptr, data unsafe.Pointer, lengthOrFlags, byteCount int) (int, syscall.Errno) {
 	for {
 		var result uintptr
 		var errno syscall.Errno
 		if byteCount <= rawSyscallBytes {
-			result, _, errno = syscall.RawSyscall(trap, fd, uintptr(elements), uintptr(elementCount))
+			result, _, errno = syscall.RawSyscall6(trap, fd, uintptr(data), uintptr(lengthOrFlags), 0, 0, 0)
 		} else {
-			result, _, errno = syscall.Syscall(trap, fd, uintptr(elements), uintptr(elementCount))
+			result, _, errno = syscall.Syscall6(trap, fd, uintptr(data), uintptr(lengthOrFlags), 0, 0, 0)
 		}
 		if errno == 0 {
 			return int(result), 0
@@ -78,14 +80,14 @@ func transfer(trap, fd uintptr, elements unsafe.Pointer, elementCount, byteCount
 
 // addVector appends a non-empty piece to the next writeVectorsNow.
 func (s *socket) addVector(piece []byte) {
-	vector := syscall.Iovec{Base: &piece[0]}
+	vector := unix.Iovec{Base: &piece[0]}
 	vector.SetLen(len(piece))
 	s.writeVectors = append(s.writeVectors, vector)
 }
 
 // writeVectorsNow writes as much of the added pieces as the kernel accepts without blocking, and forgets them.
 func (s *socket) writeVectorsNow() (int, error) {
-	err := s.rawConn.Write(s.writeCallback)
+	err := s.rawConn.Control(s.writeCallback)
 	clear(s.writeVectors)
 	s.writeVectors = s.writeVectors[:0]
 	switch {
@@ -97,13 +99,14 @@ func (s *socket) writeVectorsNow() (int, error) {
 	return s.writeCount, nil
 }
 
-func (s *socket) writeDescriptor(fd uintptr) bool {
+func (s *socket) writeDescriptor(fd uintptr) {
 	byteCount := 0
 	for _, vector := range s.writeVectors {
 		byteCount += int(vector.Len)
 	}
-	s.writeCount, s.writeErrno = transfer(syscall.SYS_WRITEV, fd, unsafe.Pointer(&s.writeVectors[0]), len(s.writeVectors), byteCount)
-	return true
+	message := unix.Msghdr{Iov: &s.writeVectors[0]}
+	message.SetIovlen(len(s.writeVectors))
+	s.writeCount, s.writeErrno = transfer(unix.SYS_SENDMSG, fd, unsafe.Pointer(&message), unix.MSG_NOSIGNAL, byteCount)
 }
 
 func (s *socket) waitUntilWritable() error {
