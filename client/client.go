@@ -51,6 +51,8 @@ type Client struct {
 	tracer    tracer
 	isClosed  atomic.Bool
 
+	// ownsRouter is false after WithRouter.
+	ownsRouter bool
 	fullShards fullShards
 	signer     *sigv4.Signer
 }
@@ -69,6 +71,12 @@ func WithLogger(logger *slog.Logger) Option {
 	return func(c *Client) { c.logger = cmp.Or(logger, c.logger) }
 }
 
+// WithRouter is for cpstore's own servers, and not part of the supported API. The client uses the server's
+// connections and cluster map, and leaves them open at Close.
+func WithRouter(router *routing.Router) Option {
+	return func(c *Client) { c.router = router }
+}
+
 // New returns a client. It connects on first use.
 func New(config Config, options ...Option) (*Client, error) {
 	c := &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), logger: slog.New(slog.DiscardHandler)}
@@ -80,7 +88,10 @@ func New(config Config, options ...Option) (*Client, error) {
 	}
 	c.tracer.initialize(c.logger)
 	var err error
-	c.router, err = config.newRouter(c.logger)
+	c.ownsRouter = c.router == nil
+	if c.ownsRouter {
+		c.router, err = config.newRouter(c.logger)
+	}
 	if err != nil {
 		return nil, &Error{Operation: "create client", Err: fmt.Errorf("%w: %w", ErrInvalidArgument, err)}
 	}
@@ -94,8 +105,12 @@ func New(config Config, options ...Option) (*Client, error) {
 
 // Close closes the client's readers and connections. Calls in progress fail.
 func (c *Client) Close() error {
-	if !c.isClosed.Swap(true) {
-		c.leases.close()
+	wasClosed := c.isClosed.Swap(true)
+	if wasClosed {
+		return nil
+	}
+	c.leases.close()
+	if c.ownsRouter {
 		c.router.Close()
 	}
 	return nil

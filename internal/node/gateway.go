@@ -23,7 +23,8 @@ func (n *Node) startGateway() error {
 		return err
 	}
 	clientConfig := client.Config(n.getClientConfig())
-	store, err := client.New(clientConfig, client.WithMemoryLimit(gatewayMemoryLimit), client.WithLogger(logger))
+	store, err := client.New(clientConfig,
+		client.WithRouter(n.router), client.WithMemoryLimit(gatewayMemoryLimit), client.WithLogger(logger))
 	if err != nil {
 		return err
 	}
