@@ -1,5 +1,3 @@
-// Package rpc multiplexes authenticated calls over TCP or TLS connections. A frame
-// holds a protobuf message and a raw payload; docs/formats/wire.md specifies the format.
 package rpc
 
 import (
