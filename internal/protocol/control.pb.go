@@ -925,6 +925,92 @@ func (x *Activity) GetLookupLatencyCounts() []uint64 {
 	return nil
 }
 
+// ReportActivityRequest holds what a client has measured since its previous report. It is only displayed.
+type ReportActivityRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	OperationCount uint64                 `protobuf:"varint,1,opt,name=operation_count,json=operationCount,proto3" json:"operation_count,omitempty"`
+	FailureCount   uint64                 `protobuf:"varint,2,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	WrittenBytes   uint64                 `protobuf:"varint,3,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	ReadBytes      uint64                 `protobuf:"varint,4,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
+	// Each is a histogram.Histogram: of puts of up to 1 MiB, and of the time to a get's first byte.
+	PutLatencies  map[int64]int64 `protobuf:"bytes,5,rep,name=put_latencies,json=putLatencies,proto3" json:"put_latencies,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	GetLatencies  map[int64]int64 `protobuf:"bytes,6,rep,name=get_latencies,json=getLatencies,proto3" json:"get_latencies,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportActivityRequest) Reset() {
+	*x = ReportActivityRequest{}
+	mi := &file_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportActivityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportActivityRequest) ProtoMessage() {}
+
+func (x *ReportActivityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportActivityRequest.ProtoReflect.Descriptor instead.
+func (*ReportActivityRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReportActivityRequest) GetOperationCount() uint64 {
+	if x != nil {
+		return x.OperationCount
+	}
+	return 0
+}
+
+func (x *ReportActivityRequest) GetFailureCount() uint64 {
+	if x != nil {
+		return x.FailureCount
+	}
+	return 0
+}
+
+func (x *ReportActivityRequest) GetWrittenBytes() uint64 {
+	if x != nil {
+		return x.WrittenBytes
+	}
+	return 0
+}
+
+func (x *ReportActivityRequest) GetReadBytes() uint64 {
+	if x != nil {
+		return x.ReadBytes
+	}
+	return 0
+}
+
+func (x *ReportActivityRequest) GetPutLatencies() map[int64]int64 {
+	if x != nil {
+		return x.PutLatencies
+	}
+	return nil
+}
+
+func (x *ReportActivityRequest) GetGetLatencies() map[int64]int64 {
+	if x != nil {
+		return x.GetLatencies
+	}
+	return nil
+}
+
 type CreateBucketRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -940,7 +1026,7 @@ type CreateBucketRequest struct {
 
 func (x *CreateBucketRequest) Reset() {
 	*x = CreateBucketRequest{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1038,7 @@ func (x *CreateBucketRequest) String() string {
 func (*CreateBucketRequest) ProtoMessage() {}
 
 func (x *CreateBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1051,7 @@ func (x *CreateBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucketRequest.ProtoReflect.Descriptor instead.
 func (*CreateBucketRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreateBucketRequest) GetName() string {
@@ -1018,7 +1104,7 @@ type UpdateBucketRequest struct {
 
 func (x *UpdateBucketRequest) Reset() {
 	*x = UpdateBucketRequest{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1116,7 @@ func (x *UpdateBucketRequest) String() string {
 func (*UpdateBucketRequest) ProtoMessage() {}
 
 func (x *UpdateBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1129,7 @@ func (x *UpdateBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateBucketRequest.ProtoReflect.Descriptor instead.
 func (*UpdateBucketRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UpdateBucketRequest) GetBucketId() uint32 {
@@ -1085,7 +1171,7 @@ type DeleteBucketRequest struct {
 
 func (x *DeleteBucketRequest) Reset() {
 	*x = DeleteBucketRequest{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1183,7 @@ func (x *DeleteBucketRequest) String() string {
 func (*DeleteBucketRequest) ProtoMessage() {}
 
 func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1196,7 @@ func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucketRequest.ProtoReflect.Descriptor instead.
 func (*DeleteBucketRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteBucketRequest) GetBucketId() uint32 {
@@ -1139,7 +1225,7 @@ type CreateKeyRequest struct {
 
 func (x *CreateKeyRequest) Reset() {
 	*x = CreateKeyRequest{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1237,7 @@ func (x *CreateKeyRequest) String() string {
 func (*CreateKeyRequest) ProtoMessage() {}
 
 func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1250,7 @@ func (x *CreateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreateKeyRequest) GetKey() *AccessKey {
@@ -1190,7 +1276,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1288,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1301,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RevokeKeyRequest) GetId() string {
@@ -1238,7 +1324,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1336,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1349,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -1299,7 +1385,7 @@ type DrainDiskRequest struct {
 
 func (x *DrainDiskRequest) Reset() {
 	*x = DrainDiskRequest{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1397,7 @@ func (x *DrainDiskRequest) String() string {
 func (*DrainDiskRequest) ProtoMessage() {}
 
 func (x *DrainDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1410,7 @@ func (x *DrainDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainDiskRequest.ProtoReflect.Descriptor instead.
 func (*DrainDiskRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainDiskRequest) GetDiskId() uint32 {
@@ -1361,7 +1447,7 @@ type CancelDrainRequest struct {
 
 func (x *CancelDrainRequest) Reset() {
 	*x = CancelDrainRequest{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1459,7 @@ func (x *CancelDrainRequest) String() string {
 func (*CancelDrainRequest) ProtoMessage() {}
 
 func (x *CancelDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1472,7 @@ func (x *CancelDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelDrainRequest.ProtoReflect.Descriptor instead.
 func (*CancelDrainRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CancelDrainRequest) GetNodeName() string {
@@ -1425,7 +1511,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1523,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1536,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetMaintenanceRequest) GetNodeIds() []uint32 {
@@ -1491,7 +1577,7 @@ type ConfirmRecoveryRequest struct {
 
 func (x *ConfirmRecoveryRequest) Reset() {
 	*x = ConfirmRecoveryRequest{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1589,7 @@ func (x *ConfirmRecoveryRequest) String() string {
 func (*ConfirmRecoveryRequest) ProtoMessage() {}
 
 func (x *ConfirmRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1602,7 @@ func (x *ConfirmRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConfirmRecoveryRequest) GetKnownEpoch() uint64 {
@@ -1537,7 +1623,7 @@ type ForgetMountRequest struct {
 
 func (x *ForgetMountRequest) Reset() {
 	*x = ForgetMountRequest{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1635,7 @@ func (x *ForgetMountRequest) String() string {
 func (*ForgetMountRequest) ProtoMessage() {}
 
 func (x *ForgetMountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1648,7 @@ func (x *ForgetMountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetMountRequest.ProtoReflect.Descriptor instead.
 func (*ForgetMountRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ForgetMountRequest) GetNodeName() string {
@@ -1590,7 +1676,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1688,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1701,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -1641,7 +1727,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1739,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1752,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClusterStatus) GetMap() *ClusterMap {
@@ -1718,13 +1804,17 @@ type ActivitySample struct {
 	RepairedBytesPerSecond  float64 `protobuf:"fixed64,8,opt,name=repaired_bytes_per_second,json=repairedBytesPerSecond,proto3" json:"repaired_bytes_per_second,omitempty"`
 	ReclaimedBytesPerSecond float64 `protobuf:"fixed64,9,opt,name=reclaimed_bytes_per_second,json=reclaimedBytesPerSecond,proto3" json:"reclaimed_bytes_per_second,omitempty"`
 	DegradedStripeCount     uint64  `protobuf:"varint,10,opt,name=degraded_stripe_count,json=degradedStripeCount,proto3" json:"degraded_stripe_count,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// degraded_stripe_count may be too low.
+	IsCountIncomplete bool `protobuf:"varint,11,opt,name=is_count_incomplete,json=isCountIncomplete,proto3" json:"is_count_incomplete,omitempty"`
+	// Unset if no client has reported.
+	Clients       *ClientSample `protobuf:"bytes,12,opt,name=clients,proto3" json:"clients,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ActivitySample) Reset() {
 	*x = ActivitySample{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1826,7 @@ func (x *ActivitySample) String() string {
 func (*ActivitySample) ProtoMessage() {}
 
 func (x *ActivitySample) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1839,7 @@ func (x *ActivitySample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivitySample.ProtoReflect.Descriptor instead.
 func (*ActivitySample) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ActivitySample) GetUnixMs() int64 {
@@ -1822,6 +1912,122 @@ func (x *ActivitySample) GetDegradedStripeCount() uint64 {
 	return 0
 }
 
+func (x *ActivitySample) GetIsCountIncomplete() bool {
+	if x != nil {
+		return x.IsCountIncomplete
+	}
+	return false
+}
+
+func (x *ActivitySample) GetClients() *ClientSample {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+// ClientSample sums the clients' reports of one sampling interval.
+type ClientSample struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	OperationsPerSecond   float64                `protobuf:"fixed64,1,opt,name=operations_per_second,json=operationsPerSecond,proto3" json:"operations_per_second,omitempty"`
+	FailuresPerSecond     float64                `protobuf:"fixed64,2,opt,name=failures_per_second,json=failuresPerSecond,proto3" json:"failures_per_second,omitempty"`
+	WrittenBytesPerSecond float64                `protobuf:"fixed64,3,opt,name=written_bytes_per_second,json=writtenBytesPerSecond,proto3" json:"written_bytes_per_second,omitempty"`
+	ReadBytesPerSecond    float64                `protobuf:"fixed64,4,opt,name=read_bytes_per_second,json=readBytesPerSecond,proto3" json:"read_bytes_per_second,omitempty"`
+	// 0 without such operations.
+	PutP50Us      uint64 `protobuf:"varint,5,opt,name=put_p50_us,json=putP50Us,proto3" json:"put_p50_us,omitempty"`
+	PutP99Us      uint64 `protobuf:"varint,6,opt,name=put_p99_us,json=putP99Us,proto3" json:"put_p99_us,omitempty"`
+	GetP50Us      uint64 `protobuf:"varint,7,opt,name=get_p50_us,json=getP50Us,proto3" json:"get_p50_us,omitempty"`
+	GetP99Us      uint64 `protobuf:"varint,8,opt,name=get_p99_us,json=getP99Us,proto3" json:"get_p99_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientSample) Reset() {
+	*x = ClientSample{}
+	mi := &file_control_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientSample) ProtoMessage() {}
+
+func (x *ClientSample) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientSample.ProtoReflect.Descriptor instead.
+func (*ClientSample) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ClientSample) GetOperationsPerSecond() float64 {
+	if x != nil {
+		return x.OperationsPerSecond
+	}
+	return 0
+}
+
+func (x *ClientSample) GetFailuresPerSecond() float64 {
+	if x != nil {
+		return x.FailuresPerSecond
+	}
+	return 0
+}
+
+func (x *ClientSample) GetWrittenBytesPerSecond() float64 {
+	if x != nil {
+		return x.WrittenBytesPerSecond
+	}
+	return 0
+}
+
+func (x *ClientSample) GetReadBytesPerSecond() float64 {
+	if x != nil {
+		return x.ReadBytesPerSecond
+	}
+	return 0
+}
+
+func (x *ClientSample) GetPutP50Us() uint64 {
+	if x != nil {
+		return x.PutP50Us
+	}
+	return 0
+}
+
+func (x *ClientSample) GetPutP99Us() uint64 {
+	if x != nil {
+		return x.PutP99Us
+	}
+	return 0
+}
+
+func (x *ClientSample) GetGetP50Us() uint64 {
+	if x != nil {
+		return x.GetP50Us
+	}
+	return 0
+}
+
+func (x *ClientSample) GetGetP99Us() uint64 {
+	if x != nil {
+		return x.GetP99Us
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -1844,7 +2050,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +2062,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +2075,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeStatus) GetNodeId() uint32 {
@@ -1955,7 +2161,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2173,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2186,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GroupStatus) GetGroupId() uint32 {
@@ -2022,7 +2228,7 @@ type GetWitnessRequest struct {
 
 func (x *GetWitnessRequest) Reset() {
 	*x = GetWitnessRequest{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2240,7 @@ func (x *GetWitnessRequest) String() string {
 func (*GetWitnessRequest) ProtoMessage() {}
 
 func (x *GetWitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2253,7 @@ func (x *GetWitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWitnessRequest.ProtoReflect.Descriptor instead.
 func (*GetWitnessRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetWitnessRequest) GetStoreId() uint64 {
@@ -2079,7 +2285,7 @@ type GetWitnessResponse struct {
 
 func (x *GetWitnessResponse) Reset() {
 	*x = GetWitnessResponse{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2297,7 @@ func (x *GetWitnessResponse) String() string {
 func (*GetWitnessResponse) ProtoMessage() {}
 
 func (x *GetWitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2310,7 @@ func (x *GetWitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWitnessResponse.ProtoReflect.Descriptor instead.
 func (*GetWitnessResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetWitnessResponse) GetCount() uint64 {
@@ -2220,7 +2426,21 @@ const file_control_proto_rawDesc = "" +
 	"\fcommit_count\x18\x01 \x01(\x04R\vcommitCount\x12!\n" +
 	"\flookup_count\x18\x02 \x01(\x04R\vlookupCount\x122\n" +
 	"\x15commit_latency_counts\x18\x03 \x03(\x04R\x13commitLatencyCounts\x122\n" +
-	"\x15lookup_latency_counts\x18\x04 \x03(\x04R\x13lookupLatencyCounts\"\xc4\x01\n" +
+	"\x15lookup_latency_counts\x18\x04 \x03(\x04R\x13lookupLatencyCounts\"\xd9\x03\n" +
+	"\x15ReportActivityRequest\x12'\n" +
+	"\x0foperation_count\x18\x01 \x01(\x04R\x0eoperationCount\x12#\n" +
+	"\rfailure_count\x18\x02 \x01(\x04R\ffailureCount\x12#\n" +
+	"\rwritten_bytes\x18\x03 \x01(\x04R\fwrittenBytes\x12\x1d\n" +
+	"\n" +
+	"read_bytes\x18\x04 \x01(\x04R\treadBytes\x12U\n" +
+	"\rput_latencies\x18\x05 \x03(\v20.cpstore.ReportActivityRequest.PutLatenciesEntryR\fputLatencies\x12U\n" +
+	"\rget_latencies\x18\x06 \x03(\v20.cpstore.ReportActivityRequest.GetLatenciesEntryR\fgetLatencies\x1a?\n" +
+	"\x11PutLatenciesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a?\n" +
+	"\x11GetLatenciesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc4\x01\n" +
 	"\x13CreateBucketRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\ris_write_once\x18\x02 \x01(\bR\visWriteOnce\x12\x1d\n" +
@@ -2282,7 +2502,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.cpstore.NodeStatusR\x05nodes\x12,\n" +
 	"\x06groups\x18\x03 \x03(\v2\x14.cpstore.GroupStatusR\x06groups\x12?\n" +
 	"\x1cunder_replicated_shard_count\x18\x04 \x01(\rR\x19underReplicatedShardCount\x121\n" +
-	"\ahistory\x18\x05 \x03(\v2\x17.cpstore.ActivitySampleR\ahistory\"\xc1\x03\n" +
+	"\ahistory\x18\x05 \x03(\v2\x17.cpstore.ActivitySampleR\ahistory\"\xa2\x04\n" +
 	"\x0eActivitySample\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12,\n" +
 	"\x12commits_per_second\x18\x02 \x01(\x01R\x10commitsPerSecond\x12,\n" +
@@ -2294,7 +2514,22 @@ const file_control_proto_rawDesc = "" +
 	"\x19repaired_bytes_per_second\x18\b \x01(\x01R\x16repairedBytesPerSecond\x12;\n" +
 	"\x1areclaimed_bytes_per_second\x18\t \x01(\x01R\x17reclaimedBytesPerSecond\x122\n" +
 	"\x15degraded_stripe_count\x18\n" +
-	" \x01(\x04R\x13degradedStripeCount\"\xa7\x03\n" +
+	" \x01(\x04R\x13degradedStripeCount\x12.\n" +
+	"\x13is_count_incomplete\x18\v \x01(\bR\x11isCountIncomplete\x12/\n" +
+	"\aclients\x18\f \x01(\v2\x15.cpstore.ClientSampleR\aclients\"\xd6\x02\n" +
+	"\fClientSample\x122\n" +
+	"\x15operations_per_second\x18\x01 \x01(\x01R\x13operationsPerSecond\x12.\n" +
+	"\x13failures_per_second\x18\x02 \x01(\x01R\x11failuresPerSecond\x127\n" +
+	"\x18written_bytes_per_second\x18\x03 \x01(\x01R\x15writtenBytesPerSecond\x121\n" +
+	"\x15read_bytes_per_second\x18\x04 \x01(\x01R\x12readBytesPerSecond\x12\x1c\n" +
+	"\n" +
+	"put_p50_us\x18\x05 \x01(\x04R\bputP50Us\x12\x1c\n" +
+	"\n" +
+	"put_p99_us\x18\x06 \x01(\x04R\bputP99Us\x12\x1c\n" +
+	"\n" +
+	"get_p50_us\x18\a \x01(\x04R\bgetP50Us\x12\x1c\n" +
+	"\n" +
+	"get_p99_us\x18\b \x01(\x04R\bgetP99Us\"\xa7\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
@@ -2335,7 +2570,7 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_control_proto_goTypes = []any{
 	(*MapChange)(nil),              // 0: cpstore.MapChange
 	(*RegisterNodeRequest)(nil),    // 1: cpstore.RegisterNodeRequest
@@ -2348,36 +2583,40 @@ var file_control_proto_goTypes = []any{
 	(*DiskReport)(nil),             // 8: cpstore.DiskReport
 	(*GroupReport)(nil),            // 9: cpstore.GroupReport
 	(*Activity)(nil),               // 10: cpstore.Activity
-	(*CreateBucketRequest)(nil),    // 11: cpstore.CreateBucketRequest
-	(*UpdateBucketRequest)(nil),    // 12: cpstore.UpdateBucketRequest
-	(*DeleteBucketRequest)(nil),    // 13: cpstore.DeleteBucketRequest
-	(*CreateKeyRequest)(nil),       // 14: cpstore.CreateKeyRequest
-	(*RevokeKeyRequest)(nil),       // 15: cpstore.RevokeKeyRequest
-	(*DrainNodeRequest)(nil),       // 16: cpstore.DrainNodeRequest
-	(*DrainDiskRequest)(nil),       // 17: cpstore.DrainDiskRequest
-	(*CancelDrainRequest)(nil),     // 18: cpstore.CancelDrainRequest
-	(*SetMaintenanceRequest)(nil),  // 19: cpstore.SetMaintenanceRequest
-	(*ConfirmRecoveryRequest)(nil), // 20: cpstore.ConfirmRecoveryRequest
-	(*ForgetMountRequest)(nil),     // 21: cpstore.ForgetMountRequest
-	(*UpdateSettingsRequest)(nil),  // 22: cpstore.UpdateSettingsRequest
-	(*ClusterStatus)(nil),          // 23: cpstore.ClusterStatus
-	(*ActivitySample)(nil),         // 24: cpstore.ActivitySample
-	(*NodeStatus)(nil),             // 25: cpstore.NodeStatus
-	(*GroupStatus)(nil),            // 26: cpstore.GroupStatus
-	(*GetWitnessRequest)(nil),      // 27: cpstore.GetWitnessRequest
-	(*GetWitnessResponse)(nil),     // 28: cpstore.GetWitnessResponse
-	(*Node)(nil),                   // 29: cpstore.Node
-	(*Disk)(nil),                   // 30: cpstore.Disk
-	(DiskClass)(0),                 // 31: cpstore.DiskClass
-	(*RepairReport)(nil),           // 32: cpstore.RepairReport
-	(*CorsConfiguration)(nil),      // 33: cpstore.CorsConfiguration
-	(*AccessKey)(nil),              // 34: cpstore.AccessKey
-	(*Settings)(nil),               // 35: cpstore.Settings
-	(*ClusterMap)(nil),             // 36: cpstore.ClusterMap
+	(*ReportActivityRequest)(nil),  // 11: cpstore.ReportActivityRequest
+	(*CreateBucketRequest)(nil),    // 12: cpstore.CreateBucketRequest
+	(*UpdateBucketRequest)(nil),    // 13: cpstore.UpdateBucketRequest
+	(*DeleteBucketRequest)(nil),    // 14: cpstore.DeleteBucketRequest
+	(*CreateKeyRequest)(nil),       // 15: cpstore.CreateKeyRequest
+	(*RevokeKeyRequest)(nil),       // 16: cpstore.RevokeKeyRequest
+	(*DrainNodeRequest)(nil),       // 17: cpstore.DrainNodeRequest
+	(*DrainDiskRequest)(nil),       // 18: cpstore.DrainDiskRequest
+	(*CancelDrainRequest)(nil),     // 19: cpstore.CancelDrainRequest
+	(*SetMaintenanceRequest)(nil),  // 20: cpstore.SetMaintenanceRequest
+	(*ConfirmRecoveryRequest)(nil), // 21: cpstore.ConfirmRecoveryRequest
+	(*ForgetMountRequest)(nil),     // 22: cpstore.ForgetMountRequest
+	(*UpdateSettingsRequest)(nil),  // 23: cpstore.UpdateSettingsRequest
+	(*ClusterStatus)(nil),          // 24: cpstore.ClusterStatus
+	(*ActivitySample)(nil),         // 25: cpstore.ActivitySample
+	(*ClientSample)(nil),           // 26: cpstore.ClientSample
+	(*NodeStatus)(nil),             // 27: cpstore.NodeStatus
+	(*GroupStatus)(nil),            // 28: cpstore.GroupStatus
+	(*GetWitnessRequest)(nil),      // 29: cpstore.GetWitnessRequest
+	(*GetWitnessResponse)(nil),     // 30: cpstore.GetWitnessResponse
+	nil,                            // 31: cpstore.ReportActivityRequest.PutLatenciesEntry
+	nil,                            // 32: cpstore.ReportActivityRequest.GetLatenciesEntry
+	(*Node)(nil),                   // 33: cpstore.Node
+	(*Disk)(nil),                   // 34: cpstore.Disk
+	(DiskClass)(0),                 // 35: cpstore.DiskClass
+	(*RepairReport)(nil),           // 36: cpstore.RepairReport
+	(*CorsConfiguration)(nil),      // 37: cpstore.CorsConfiguration
+	(*AccessKey)(nil),              // 38: cpstore.AccessKey
+	(*Settings)(nil),               // 39: cpstore.Settings
+	(*ClusterMap)(nil),             // 40: cpstore.ClusterMap
 }
 var file_control_proto_depIdxs = []int32{
-	29, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
-	30, // 1: cpstore.RegisterNodeRequest.disks:type_name -> cpstore.Disk
+	33, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
+	34, // 1: cpstore.RegisterNodeRequest.disks:type_name -> cpstore.Disk
 	8,  // 2: cpstore.HeartbeatRequest.disks:type_name -> cpstore.DiskReport
 	9,  // 3: cpstore.HeartbeatRequest.groups:type_name -> cpstore.GroupReport
 	3,  // 4: cpstore.HeartbeatRequest.sync_count:type_name -> cpstore.SyncCount
@@ -2385,26 +2624,29 @@ var file_control_proto_depIdxs = []int32{
 	6,  // 6: cpstore.HeartbeatRequest.divergences:type_name -> cpstore.Divergence
 	5,  // 7: cpstore.HeartbeatRequest.metadata_space:type_name -> cpstore.MetadataSpace
 	3,  // 8: cpstore.HeartbeatResponse.sync_counts:type_name -> cpstore.SyncCount
-	31, // 9: cpstore.DiskReport.class:type_name -> cpstore.DiskClass
-	32, // 10: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
-	33, // 11: cpstore.UpdateBucketRequest.cors:type_name -> cpstore.CorsConfiguration
-	34, // 12: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
-	35, // 13: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
-	36, // 14: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
-	25, // 15: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
-	26, // 16: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
-	24, // 17: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
-	8,  // 18: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
-	10, // 19: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
-	6,  // 20: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
-	5,  // 21: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
-	9,  // 22: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
-	36, // 23: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	35, // 9: cpstore.DiskReport.class:type_name -> cpstore.DiskClass
+	36, // 10: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
+	31, // 11: cpstore.ReportActivityRequest.put_latencies:type_name -> cpstore.ReportActivityRequest.PutLatenciesEntry
+	32, // 12: cpstore.ReportActivityRequest.get_latencies:type_name -> cpstore.ReportActivityRequest.GetLatenciesEntry
+	37, // 13: cpstore.UpdateBucketRequest.cors:type_name -> cpstore.CorsConfiguration
+	38, // 14: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
+	39, // 15: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
+	40, // 16: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
+	27, // 17: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
+	28, // 18: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
+	25, // 19: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
+	26, // 20: cpstore.ActivitySample.clients:type_name -> cpstore.ClientSample
+	8,  // 21: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
+	10, // 22: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
+	6,  // 23: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
+	5,  // 24: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
+	9,  // 25: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
+	40, // 26: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2414,14 +2656,14 @@ func file_control_proto_init() {
 	}
 	file_cluster_map_proto_init()
 	file_repair_proto_init()
-	file_control_proto_msgTypes[12].OneofWrappers = []any{}
+	file_control_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -569,6 +569,120 @@ func (x *ListObjectsResponse) GetRedirects() []*Redirect {
 	return nil
 }
 
+type GetBucketUsageRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ShardIds []uint32               `protobuf:"varint,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	// At most MaxListEntries.
+	BucketIds     []uint32 `protobuf:"varint,2,rep,packed,name=bucket_ids,json=bucketIds,proto3" json:"bucket_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBucketUsageRequest) Reset() {
+	*x = GetBucketUsageRequest{}
+	mi := &file_metadata_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBucketUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBucketUsageRequest) ProtoMessage() {}
+
+func (x *GetBucketUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_metadata_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBucketUsageRequest.ProtoReflect.Descriptor instead.
+func (*GetBucketUsageRequest) Descriptor() ([]byte, []int) {
+	return file_metadata_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GetBucketUsageRequest) GetShardIds() []uint32 {
+	if x != nil {
+		return x.ShardIds
+	}
+	return nil
+}
+
+func (x *GetBucketUsageRequest) GetBucketIds() []uint32 {
+	if x != nil {
+		return x.BucketIds
+	}
+	return nil
+}
+
+// GetBucketUsageResponse has sums over the answered shards, in the order of bucket_ids.
+type GetBucketUsageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ObjectCounts  []uint64               `protobuf:"varint,1,rep,packed,name=object_counts,json=objectCounts,proto3" json:"object_counts,omitempty"`
+	ObjectBytes   []uint64               `protobuf:"varint,2,rep,packed,name=object_bytes,json=objectBytes,proto3" json:"object_bytes,omitempty"`
+	Redirects     []*Redirect            `protobuf:"bytes,3,rep,name=redirects,proto3" json:"redirects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBucketUsageResponse) Reset() {
+	*x = GetBucketUsageResponse{}
+	mi := &file_metadata_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBucketUsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBucketUsageResponse) ProtoMessage() {}
+
+func (x *GetBucketUsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_metadata_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBucketUsageResponse.ProtoReflect.Descriptor instead.
+func (*GetBucketUsageResponse) Descriptor() ([]byte, []int) {
+	return file_metadata_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetBucketUsageResponse) GetObjectCounts() []uint64 {
+	if x != nil {
+		return x.ObjectCounts
+	}
+	return nil
+}
+
+func (x *GetBucketUsageResponse) GetObjectBytes() []uint64 {
+	if x != nil {
+		return x.ObjectBytes
+	}
+	return nil
+}
+
+func (x *GetBucketUsageResponse) GetRedirects() []*Redirect {
+	if x != nil {
+		return x.Redirects
+	}
+	return nil
+}
+
 // ListUploadsRequest lists multipart uploads in (key, upload ID) order.
 type ListUploadsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -587,7 +701,7 @@ type ListUploadsRequest struct {
 
 func (x *ListUploadsRequest) Reset() {
 	*x = ListUploadsRequest{}
-	mi := &file_metadata_proto_msgTypes[7]
+	mi := &file_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +713,7 @@ func (x *ListUploadsRequest) String() string {
 func (*ListUploadsRequest) ProtoMessage() {}
 
 func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[7]
+	mi := &file_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +726,7 @@ func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsRequest.ProtoReflect.Descriptor instead.
 func (*ListUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{7}
+	return file_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListUploadsRequest) GetShardIds() []uint32 {
@@ -675,7 +789,7 @@ type ListUploadsResponse struct {
 
 func (x *ListUploadsResponse) Reset() {
 	*x = ListUploadsResponse{}
-	mi := &file_metadata_proto_msgTypes[8]
+	mi := &file_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +801,7 @@ func (x *ListUploadsResponse) String() string {
 func (*ListUploadsResponse) ProtoMessage() {}
 
 func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[8]
+	mi := &file_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +814,7 @@ func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsResponse.ProtoReflect.Descriptor instead.
 func (*ListUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{8}
+	return file_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListUploadsResponse) GetUploads() []*Upload {
@@ -738,7 +852,7 @@ type ListPartsRequest struct {
 
 func (x *ListPartsRequest) Reset() {
 	*x = ListPartsRequest{}
-	mi := &file_metadata_proto_msgTypes[9]
+	mi := &file_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +864,7 @@ func (x *ListPartsRequest) String() string {
 func (*ListPartsRequest) ProtoMessage() {}
 
 func (x *ListPartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[9]
+	mi := &file_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +877,7 @@ func (x *ListPartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{9}
+	return file_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListPartsRequest) GetBucketId() uint32 {
@@ -812,7 +926,7 @@ type ListPartsResponse struct {
 
 func (x *ListPartsResponse) Reset() {
 	*x = ListPartsResponse{}
-	mi := &file_metadata_proto_msgTypes[10]
+	mi := &file_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +938,7 @@ func (x *ListPartsResponse) String() string {
 func (*ListPartsResponse) ProtoMessage() {}
 
 func (x *ListPartsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[10]
+	mi := &file_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +951,7 @@ func (x *ListPartsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{10}
+	return file_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListPartsResponse) GetUpload() *Upload {
@@ -874,7 +988,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_metadata_proto_msgTypes[11]
+	mi := &file_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1000,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[11]
+	mi := &file_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1013,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{11}
+	return file_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetOutcomeRequest) GetBucketId() uint32 {
@@ -937,7 +1051,7 @@ type GetVerdictsRequest struct {
 
 func (x *GetVerdictsRequest) Reset() {
 	*x = GetVerdictsRequest{}
-	mi := &file_metadata_proto_msgTypes[12]
+	mi := &file_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1063,7 @@ func (x *GetVerdictsRequest) String() string {
 func (*GetVerdictsRequest) ProtoMessage() {}
 
 func (x *GetVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[12]
+	mi := &file_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1076,7 @@ func (x *GetVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{12}
+	return file_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetVerdictsRequest) GetDiskId() uint32 {
@@ -997,7 +1111,7 @@ type GetVerdictsResponse struct {
 
 func (x *GetVerdictsResponse) Reset() {
 	*x = GetVerdictsResponse{}
-	mi := &file_metadata_proto_msgTypes[13]
+	mi := &file_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1123,7 @@ func (x *GetVerdictsResponse) String() string {
 func (*GetVerdictsResponse) ProtoMessage() {}
 
 func (x *GetVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[13]
+	mi := &file_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1136,7 @@ func (x *GetVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{13}
+	return file_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetVerdictsResponse) GetVerdicts() []byte {
@@ -1051,7 +1165,7 @@ type ReportFragmentsRequest struct {
 
 func (x *ReportFragmentsRequest) Reset() {
 	*x = ReportFragmentsRequest{}
-	mi := &file_metadata_proto_msgTypes[14]
+	mi := &file_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1177,7 @@ func (x *ReportFragmentsRequest) String() string {
 func (*ReportFragmentsRequest) ProtoMessage() {}
 
 func (x *ReportFragmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[14]
+	mi := &file_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1190,7 @@ func (x *ReportFragmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportFragmentsRequest.ProtoReflect.Descriptor instead.
 func (*ReportFragmentsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{14}
+	return file_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReportFragmentsRequest) GetDiskId() uint32 {
@@ -1105,7 +1219,7 @@ type ProvisionalStripes struct {
 
 func (x *ProvisionalStripes) Reset() {
 	*x = ProvisionalStripes{}
-	mi := &file_metadata_proto_msgTypes[15]
+	mi := &file_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1231,7 @@ func (x *ProvisionalStripes) String() string {
 func (*ProvisionalStripes) ProtoMessage() {}
 
 func (x *ProvisionalStripes) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[15]
+	mi := &file_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1244,7 @@ func (x *ProvisionalStripes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvisionalStripes.ProtoReflect.Descriptor instead.
 func (*ProvisionalStripes) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{15}
+	return file_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProvisionalStripes) GetStripes() []*Stripe {
@@ -1151,7 +1265,7 @@ type ForwardLookupsRequest struct {
 
 func (x *ForwardLookupsRequest) Reset() {
 	*x = ForwardLookupsRequest{}
-	mi := &file_metadata_proto_msgTypes[16]
+	mi := &file_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1277,7 @@ func (x *ForwardLookupsRequest) String() string {
 func (*ForwardLookupsRequest) ProtoMessage() {}
 
 func (x *ForwardLookupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[16]
+	mi := &file_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1290,7 @@ func (x *ForwardLookupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardLookupsRequest.ProtoReflect.Descriptor instead.
 func (*ForwardLookupsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{16}
+	return file_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ForwardLookupsRequest) GetShardId() uint32 {
@@ -1206,7 +1320,7 @@ type ForwardedLookup struct {
 
 func (x *ForwardedLookup) Reset() {
 	*x = ForwardedLookup{}
-	mi := &file_metadata_proto_msgTypes[17]
+	mi := &file_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1332,7 @@ func (x *ForwardedLookup) String() string {
 func (*ForwardedLookup) ProtoMessage() {}
 
 func (x *ForwardedLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[17]
+	mi := &file_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1345,7 @@ func (x *ForwardedLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedLookup.ProtoReflect.Descriptor instead.
 func (*ForwardedLookup) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{17}
+	return file_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ForwardedLookup) GetRequest() *LookupRequest {
@@ -1265,7 +1379,7 @@ type ForwardLookupsResponse struct {
 
 func (x *ForwardLookupsResponse) Reset() {
 	*x = ForwardLookupsResponse{}
-	mi := &file_metadata_proto_msgTypes[18]
+	mi := &file_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1391,7 @@ func (x *ForwardLookupsResponse) String() string {
 func (*ForwardLookupsResponse) ProtoMessage() {}
 
 func (x *ForwardLookupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[18]
+	mi := &file_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1404,7 @@ func (x *ForwardLookupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardLookupsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardLookupsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{18}
+	return file_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ForwardLookupsResponse) GetResults() []*LookupResult {
@@ -1311,7 +1425,7 @@ type LookupResult struct {
 
 func (x *LookupResult) Reset() {
 	*x = LookupResult{}
-	mi := &file_metadata_proto_msgTypes[19]
+	mi := &file_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1437,7 @@ func (x *LookupResult) String() string {
 func (*LookupResult) ProtoMessage() {}
 
 func (x *LookupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[19]
+	mi := &file_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1450,7 @@ func (x *LookupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResult.ProtoReflect.Descriptor instead.
 func (*LookupResult) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{19}
+	return file_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LookupResult) GetResponse() *LookupResponse {
@@ -1362,7 +1476,7 @@ type GetRequestRateRequest struct {
 
 func (x *GetRequestRateRequest) Reset() {
 	*x = GetRequestRateRequest{}
-	mi := &file_metadata_proto_msgTypes[20]
+	mi := &file_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1488,7 @@ func (x *GetRequestRateRequest) String() string {
 func (*GetRequestRateRequest) ProtoMessage() {}
 
 func (x *GetRequestRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[20]
+	mi := &file_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1501,7 @@ func (x *GetRequestRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequestRateRequest.ProtoReflect.Descriptor instead.
 func (*GetRequestRateRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{20}
+	return file_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRequestRateRequest) GetLeaderNodeId() uint32 {
@@ -1407,7 +1521,7 @@ type GetRequestRateResponse struct {
 
 func (x *GetRequestRateResponse) Reset() {
 	*x = GetRequestRateResponse{}
-	mi := &file_metadata_proto_msgTypes[21]
+	mi := &file_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1533,7 @@ func (x *GetRequestRateResponse) String() string {
 func (*GetRequestRateResponse) ProtoMessage() {}
 
 func (x *GetRequestRateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[21]
+	mi := &file_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1546,7 @@ func (x *GetRequestRateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequestRateResponse.ProtoReflect.Descriptor instead.
 func (*GetRequestRateResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{21}
+	return file_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetRequestRateResponse) GetRequestsPerSecond() uint32 {
@@ -1455,7 +1569,7 @@ type RoundTripProbe struct {
 
 func (x *RoundTripProbe) Reset() {
 	*x = RoundTripProbe{}
-	mi := &file_metadata_proto_msgTypes[22]
+	mi := &file_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1581,7 @@ func (x *RoundTripProbe) String() string {
 func (*RoundTripProbe) ProtoMessage() {}
 
 func (x *RoundTripProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[22]
+	mi := &file_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1594,7 @@ func (x *RoundTripProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTripProbe.ProtoReflect.Descriptor instead.
 func (*RoundTripProbe) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{22}
+	return file_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RoundTripProbe) GetClockNs() int64 {
@@ -1538,6 +1652,14 @@ const file_metadata_proto_rawDesc = "" +
 	"\x13ListObjectsResponse\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.cpstore.ListEntryR\aentries\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12/\n" +
+	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"S\n" +
+	"\x15GetBucketUsageRequest\x12\x1b\n" +
+	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1d\n" +
+	"\n" +
+	"bucket_ids\x18\x02 \x03(\rR\tbucketIds\"\x91\x01\n" +
+	"\x16GetBucketUsageResponse\x12#\n" +
+	"\robject_counts\x18\x01 \x03(\x04R\fobjectCounts\x12!\n" +
+	"\fobject_bytes\x18\x02 \x03(\x04R\vobjectBytes\x12/\n" +
 	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\xe6\x01\n" +
 	"\x12ListUploadsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1b\n" +
@@ -1616,7 +1738,7 @@ func file_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_metadata_proto_goTypes = []any{
 	(Verdict)(0),                    // 0: cpstore.Verdict
 	(*ProposeRequest)(nil),          // 1: cpstore.ProposeRequest
@@ -1626,57 +1748,60 @@ var file_metadata_proto_goTypes = []any{
 	(*ListObjectsRequest)(nil),      // 5: cpstore.ListObjectsRequest
 	(*ListEntry)(nil),               // 6: cpstore.ListEntry
 	(*ListObjectsResponse)(nil),     // 7: cpstore.ListObjectsResponse
-	(*ListUploadsRequest)(nil),      // 8: cpstore.ListUploadsRequest
-	(*ListUploadsResponse)(nil),     // 9: cpstore.ListUploadsResponse
-	(*ListPartsRequest)(nil),        // 10: cpstore.ListPartsRequest
-	(*ListPartsResponse)(nil),       // 11: cpstore.ListPartsResponse
-	(*GetOutcomeRequest)(nil),       // 12: cpstore.GetOutcomeRequest
-	(*GetVerdictsRequest)(nil),      // 13: cpstore.GetVerdictsRequest
-	(*GetVerdictsResponse)(nil),     // 14: cpstore.GetVerdictsResponse
-	(*ReportFragmentsRequest)(nil),  // 15: cpstore.ReportFragmentsRequest
-	(*ProvisionalStripes)(nil),      // 16: cpstore.ProvisionalStripes
-	(*ForwardLookupsRequest)(nil),   // 17: cpstore.ForwardLookupsRequest
-	(*ForwardedLookup)(nil),         // 18: cpstore.ForwardedLookup
-	(*ForwardLookupsResponse)(nil),  // 19: cpstore.ForwardLookupsResponse
-	(*LookupResult)(nil),            // 20: cpstore.LookupResult
-	(*GetRequestRateRequest)(nil),   // 21: cpstore.GetRequestRateRequest
-	(*GetRequestRateResponse)(nil),  // 22: cpstore.GetRequestRateResponse
-	(*RoundTripProbe)(nil),          // 23: cpstore.RoundTripProbe
-	(*Command)(nil),                 // 24: cpstore.Command
-	(ReadStep)(0),                   // 25: cpstore.ReadStep
-	(*Object)(nil),                  // 26: cpstore.Object
-	(*Upload)(nil),                  // 27: cpstore.Upload
-	(*Part)(nil),                    // 28: cpstore.Part
-	(*Write)(nil),                   // 29: cpstore.Write
-	(*Stripe)(nil),                  // 30: cpstore.Stripe
-	(*LookupRequest)(nil),           // 31: cpstore.LookupRequest
-	(*LookupResponse)(nil),          // 32: cpstore.LookupResponse
-	(*Error)(nil),                   // 33: cpstore.Error
+	(*GetBucketUsageRequest)(nil),   // 8: cpstore.GetBucketUsageRequest
+	(*GetBucketUsageResponse)(nil),  // 9: cpstore.GetBucketUsageResponse
+	(*ListUploadsRequest)(nil),      // 10: cpstore.ListUploadsRequest
+	(*ListUploadsResponse)(nil),     // 11: cpstore.ListUploadsResponse
+	(*ListPartsRequest)(nil),        // 12: cpstore.ListPartsRequest
+	(*ListPartsResponse)(nil),       // 13: cpstore.ListPartsResponse
+	(*GetOutcomeRequest)(nil),       // 14: cpstore.GetOutcomeRequest
+	(*GetVerdictsRequest)(nil),      // 15: cpstore.GetVerdictsRequest
+	(*GetVerdictsResponse)(nil),     // 16: cpstore.GetVerdictsResponse
+	(*ReportFragmentsRequest)(nil),  // 17: cpstore.ReportFragmentsRequest
+	(*ProvisionalStripes)(nil),      // 18: cpstore.ProvisionalStripes
+	(*ForwardLookupsRequest)(nil),   // 19: cpstore.ForwardLookupsRequest
+	(*ForwardedLookup)(nil),         // 20: cpstore.ForwardedLookup
+	(*ForwardLookupsResponse)(nil),  // 21: cpstore.ForwardLookupsResponse
+	(*LookupResult)(nil),            // 22: cpstore.LookupResult
+	(*GetRequestRateRequest)(nil),   // 23: cpstore.GetRequestRateRequest
+	(*GetRequestRateResponse)(nil),  // 24: cpstore.GetRequestRateResponse
+	(*RoundTripProbe)(nil),          // 25: cpstore.RoundTripProbe
+	(*Command)(nil),                 // 26: cpstore.Command
+	(ReadStep)(0),                   // 27: cpstore.ReadStep
+	(*Object)(nil),                  // 28: cpstore.Object
+	(*Upload)(nil),                  // 29: cpstore.Upload
+	(*Part)(nil),                    // 30: cpstore.Part
+	(*Write)(nil),                   // 31: cpstore.Write
+	(*Stripe)(nil),                  // 32: cpstore.Stripe
+	(*LookupRequest)(nil),           // 33: cpstore.LookupRequest
+	(*LookupResponse)(nil),          // 34: cpstore.LookupResponse
+	(*Error)(nil),                   // 35: cpstore.Error
 }
 var file_metadata_proto_depIdxs = []int32{
-	24, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
+	26, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
 	2,  // 1: cpstore.CopyReadSessionsRequest.sessions:type_name -> cpstore.ReadSession
-	25, // 2: cpstore.ListObjectsRequest.read_step:type_name -> cpstore.ReadStep
-	26, // 3: cpstore.ListEntry.object:type_name -> cpstore.Object
+	27, // 2: cpstore.ListObjectsRequest.read_step:type_name -> cpstore.ReadStep
+	28, // 3: cpstore.ListEntry.object:type_name -> cpstore.Object
 	6,  // 4: cpstore.ListObjectsResponse.entries:type_name -> cpstore.ListEntry
 	4,  // 5: cpstore.ListObjectsResponse.redirects:type_name -> cpstore.Redirect
-	27, // 6: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
-	4,  // 7: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
-	27, // 8: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
-	28, // 9: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
-	29, // 10: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
-	4,  // 11: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
-	30, // 12: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
-	18, // 13: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
-	31, // 14: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
-	20, // 15: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
-	32, // 16: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
-	33, // 17: cpstore.LookupResult.error:type_name -> cpstore.Error
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	4,  // 6: cpstore.GetBucketUsageResponse.redirects:type_name -> cpstore.Redirect
+	29, // 7: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
+	4,  // 8: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
+	29, // 9: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
+	30, // 10: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
+	31, // 11: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
+	4,  // 12: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
+	32, // 13: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
+	20, // 14: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
+	33, // 15: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
+	22, // 16: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
+	34, // 17: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
+	35, // 18: cpstore.LookupResult.error:type_name -> cpstore.Error
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_metadata_proto_init() }
@@ -1693,7 +1818,7 @@ func file_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metadata_proto_rawDesc), len(file_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -190,9 +190,11 @@ type RepairReport struct {
 	// Every stripe obeys the placement rule under the labels of this map epoch. Set only while a node is relabeling.
 	PlacementEpoch uint64 `protobuf:"varint,9,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
 	// The epoch of the map that drained_disk_ids is based on.
-	CountEpoch    uint64 `protobuf:"varint,10,opt,name=count_epoch,json=countEpoch,proto3" json:"count_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CountEpoch uint64 `protobuf:"varint,10,opt,name=count_epoch,json=countEpoch,proto3" json:"count_epoch,omitempty"`
+	// The fragments that have yet to leave each draining disk, by disk ID. v0.2.0 sends no entry.
+	UnmovedFragmentCounts map[uint32]uint64 `protobuf:"bytes,11,rep,name=unmoved_fragment_counts,json=unmovedFragmentCounts,proto3" json:"unmoved_fragment_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RepairReport) Reset() {
@@ -295,6 +297,13 @@ func (x *RepairReport) GetCountEpoch() uint64 {
 	return 0
 }
 
+func (x *RepairReport) GetUnmovedFragmentCounts() map[uint32]uint64 {
+	if x != nil {
+		return x.UnmovedFragmentCounts
+	}
+	return nil
+}
+
 var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
@@ -311,7 +320,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x17unreadable_object_count\x18\x03 \x01(\x04R\x15unreadableObjectCount\x12-\n" +
 	"\x12unreadable_objects\x18\x04 \x03(\tR\x11unreadableObjects\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x120\n" +
-	"\x14index_mismatch_count\x18( \x01(\x04R\x12indexMismatchCount\"\xd6\x03\n" +
+	"\x14index_mismatch_count\x18( \x01(\x04R\x12indexMismatchCount\"\x8a\x05\n" +
 	"\fRepairReport\x122\n" +
 	"\x15degraded_stripe_count\x18\x01 \x01(\x04R\x13degradedStripeCount\x126\n" +
 	"\x17unreadable_stripe_count\x18\x02 \x01(\x04R\x15unreadableStripeCount\x126\n" +
@@ -324,7 +333,11 @@ const file_repair_proto_rawDesc = "" +
 	"\x0fplacement_epoch\x18\t \x01(\x04R\x0eplacementEpoch\x12\x1f\n" +
 	"\vcount_epoch\x18\n" +
 	" \x01(\x04R\n" +
-	"countEpochB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"countEpoch\x12h\n" +
+	"\x17unmoved_fragment_counts\x18\v \x03(\v20.cpstore.RepairReport.UnmovedFragmentCountsEntryR\x15unmovedFragmentCounts\x1aH\n" +
+	"\x1aUnmovedFragmentCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_repair_proto_rawDescOnce sync.Once
@@ -338,18 +351,20 @@ func file_repair_proto_rawDescGZIP() []byte {
 	return file_repair_proto_rawDescData
 }
 
-var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_repair_proto_goTypes = []any{
 	(*CheckShardRequest)(nil),  // 0: cpstore.CheckShardRequest
 	(*CheckShardResponse)(nil), // 1: cpstore.CheckShardResponse
 	(*RepairReport)(nil),       // 2: cpstore.RepairReport
+	nil,                        // 3: cpstore.RepairReport.UnmovedFragmentCountsEntry
 }
 var file_repair_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: cpstore.RepairReport.unmoved_fragment_counts:type_name -> cpstore.RepairReport.UnmovedFragmentCountsEntry
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }
@@ -363,7 +378,7 @@ func file_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repair_proto_rawDesc), len(file_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

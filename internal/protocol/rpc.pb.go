@@ -49,6 +49,7 @@ const (
 	Method_FORWARD_LOOKUPS  Method = 29
 	Method_COMPARE_DIGESTS  Method = 34
 	Method_WATCH_OBJECTS    Method = 37
+	Method_GET_BUCKET_USAGE Method = 96
 	// Every metadata server.
 	Method_WATCH_MAP          Method = 40 // Returns ClusterMap.
 	Method_RAFT_MESSAGES      Method = 41 // One-way; the payload is a multiraft batch.
@@ -76,6 +77,7 @@ const (
 	Method_FORGET_MOUNT     Method = 79 // Returns MapChange.
 	Method_UPDATE_BUCKET    Method = 90 // Returns MapChange.
 	Method_CANCEL_DRAIN     Method = 81 // Returns MapChange.
+	Method_REPORT_ACTIVITY  Method = 95
 )
 
 // Enum value maps for Method.
@@ -102,6 +104,7 @@ var (
 		29:  "FORWARD_LOOKUPS",
 		34:  "COMPARE_DIGESTS",
 		37:  "WATCH_OBJECTS",
+		96:  "GET_BUCKET_USAGE",
 		40:  "WATCH_MAP",
 		41:  "RAFT_MESSAGES",
 		42:  "RAFT_SNAPSHOT",
@@ -126,6 +129,7 @@ var (
 		79:  "FORGET_MOUNT",
 		90:  "UPDATE_BUCKET",
 		81:  "CANCEL_DRAIN",
+		95:  "REPORT_ACTIVITY",
 	}
 	Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED": 0,
@@ -149,6 +153,7 @@ var (
 		"FORWARD_LOOKUPS":    29,
 		"COMPARE_DIGESTS":    34,
 		"WATCH_OBJECTS":      37,
+		"GET_BUCKET_USAGE":   96,
 		"WATCH_MAP":          40,
 		"RAFT_MESSAGES":      41,
 		"RAFT_SNAPSHOT":      42,
@@ -173,6 +178,7 @@ var (
 		"FORGET_MOUNT":       79,
 		"UPDATE_BUCKET":      90,
 		"CANCEL_DRAIN":       81,
+		"REPORT_ACTIVITY":    95,
 	}
 )
 
@@ -672,7 +678,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12'\n" +
 	"\x06method\x18\x06 \x01(\x0e2\x0f.cpstore.MethodR\x06method\x12\x17\n" +
 	"\acall_id\x18\a \x01(\x04R\x06callId\x12%\n" +
-	"\x0eaccepts_timing\x18\b \x01(\bR\racceptsTiming*\xcd\x06\n" +
+	"\x0eaccepts_timing\x18\b \x01(\bR\racceptsTiming*\xf8\x06\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -696,7 +702,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\vCHECK_SHARD\x10\x1c\x12\x13\n" +
 	"\x0fFORWARD_LOOKUPS\x10\x1d\x12\x13\n" +
 	"\x0fCOMPARE_DIGESTS\x10\"\x12\x11\n" +
-	"\rWATCH_OBJECTS\x10%\x12\r\n" +
+	"\rWATCH_OBJECTS\x10%\x12\x14\n" +
+	"\x10GET_BUCKET_USAGE\x10`\x12\r\n" +
 	"\tWATCH_MAP\x10(\x12\x11\n" +
 	"\rRAFT_MESSAGES\x10)\x12\x11\n" +
 	"\rRAFT_SNAPSHOT\x10*\x12\x0f\n" +
@@ -725,7 +732,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\x0fSET_MAINTENANCE\x10L\x12\x10\n" +
 	"\fFORGET_MOUNT\x10O\x12\x11\n" +
 	"\rUPDATE_BUCKET\x10Z\x12\x10\n" +
-	"\fCANCEL_DRAIN\x10Q*\xef\x03\n" +
+	"\fCANCEL_DRAIN\x10Q\x12\x13\n" +
+	"\x0fREPORT_ACTIVITY\x10_*\xef\x03\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\x0e\n" +
 	"\n" +
