@@ -23,6 +23,7 @@ const (
 	kindOneWay            = 2
 	kindReply             = 3
 	kindError             = 4
+	timingFlag            = 1 << 15
 )
 
 const maxHeldDuplicateCount = 256
@@ -128,7 +129,8 @@ func (d *duplicator) observeReceived(data []byte) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.received.scan(data, func(header []byte) {
-		kind, callID := binary.BigEndian.Uint16(header), binary.BigEndian.Uint64(header[callIDOffset:])
+		kind := binary.BigEndian.Uint16(header) &^ timingFlag
+		callID := binary.BigEndian.Uint64(header[callIDOffset:])
 		index := slices.IndexFunc(d.held, func(held *duplicate) bool { return held.awaitedCallID == callID })
 		switch {
 		case index >= 0 && kind == kindReply:

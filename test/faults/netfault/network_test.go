@@ -58,6 +58,7 @@ func TestRulesAffectCalls(t *testing.T) {
 				var handledCount atomic.Int64
 				handleLookup := func(call *rpc.Call, request *protocol.LookupRequest) {
 					handledCount.Add(int64(request.Length))
+					time.Sleep(time.Millisecond) // The reply then carries timing.
 					call.Reply(nil)
 				}
 				pool := connectToServer(t, links, func(server *rpc.Server) {
