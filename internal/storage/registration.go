@@ -55,7 +55,7 @@ func (r *registrar) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		listing := r.server.listSlotStates()
 		epoch, err := r.registerSlots(ctx, listing)
-		if protocol.GetCode(err) == protocol.Code_PRECONDITION_FAILED {
+		if (protocol.GetCode(err) == protocol.Code_PRECONDITION_FAILED) && !r.mayMetadataBeLost(listing) {
 			epoch, err = r.registerSeparately(ctx, listing)
 		}
 		r.server.isRefused.Store(err != nil)
@@ -66,6 +66,23 @@ func (r *registrar) run(ctx context.Context) {
 			_ = async.Sleep(ctx, registrationRetryDelay)
 		}
 	}
+}
+
+// mayMetadataBeLost reports whether the map lacks both the node and one of its disks with fragments. The node must then
+// not join even with its other disks: it would cache the map of a cluster that has formed again.
+func (r *registrar) mayMetadataBeLost(listing []listedSlot) bool {
+	view := r.server.options.Router.View()
+	if view == nil {
+		return true
+	}
+	if view.NodeByName(r.server.options.Node.Name) != nil {
+		return false
+	}
+	return slices.ContainsFunc(listing, func(listed listedSlot) bool {
+		record := r.newRecord(listed)
+		isSameStore := func(disk *protocol.Disk) bool { return disk.StoreId == record.StoreId }
+		return (record.StoredBytes > 0) && !slices.ContainsFunc(view.Disks(), isSameStore)
+	})
 }
 
 // registerSeparately adds the unregistered disks of listing one by one, and closes those that are refused.
