@@ -95,7 +95,7 @@ history. The former gate turned them off for any round 5 ms above the fastest ev
 
 | Change | Result |
 |---|---|
-| A connection's only small reply is written by the goroutine that answers (kept) | 1 to 9% less metadata CPU in each of eight comparisons, 2% at the median; no change in latency. |
+| A connection's only small reply is written by the goroutine that answers (kept) | 1 to 9% less metadata CPU in each of eight comparisons, 3.5% at the median; no change in latency. |
 | Raft batches are written by the event loop | Locally a lookup took 2.2 instead of 2.6–3.6 ms. On the cluster it gained nothing and sent 3,000 to 4,000 more packets a second, because rounds and appends no longer shared writes. Not kept. |
 
 A metadata server still needs about 160 µs an operation at 47,500 ops/s. Applying entries takes 29% of it, reading clients' and peers' frames 24%,
