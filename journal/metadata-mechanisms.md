@@ -54,7 +54,7 @@ The 24 to 35 ms of the full fleet were not reproduced at this size.
 | Congestion as 5 ms above the fastest round ever | Replaced by a count of pending reads; see below. |
 | Attested reads | **A real cost for hot keys.** With 2 keys on 4 servers, where two of three forwarders are followers, the get p50 rose from 11.8–13.6 to 13.2–16.6 ms. With 10 keys on the double cluster it rose from 17.4–17.9 to 17.8–19.8. The gain shrinks with more servers and is zero with five replicas, so it does not justify a third proof of linearizability. |
 | Delay weights in the route plan | None: get p50 11.8–13.6 against 11.3–13.6 ms, with 2 keys. |
-| Exchanges of replicas | Not measured: they need hundreds of moves, one pair at a time. They would halve the peers, and so recover at most a part of the 1.8 ms above, by changing memberships at peak load. Choosing few peers when replicas are first placed would be the better fix. |
+| Exchanges of replicas | Not measured: they need hundreds of moves, one pair at a time. They would halve the peers, and so recover at most a part of the 1.8 ms above, by changing memberships at peak load. Genesis now [chooses few peers](placement-by-load.md#few-peers-from-genesis) instead. |
 | Pacing of flushes and compactions | None. Double cluster: put p99 60–79 against 59–92 ms, ten slots each. Separate runs of `uniform-mixed`: 21,100–22,900 against 21,000–23,000 commits/s. In slots, the removal seemed to cost 18%, because it did the previous slots' deferred work. |
 | Flush of outgrown memtables | None, in the first seconds after a start: 34,500–35,500 against 33,600–36,500 commits/s. |
 | The cached only row of a delete queue | None: 1.96 against 1.99 cores at 47,500. |

@@ -65,4 +65,18 @@ all of them. But it would get two thirds of the requests as soon as other keys w
 | 1/8 | 102 to 105 | 1.45 |
 | 1/4 | 94 to 96 | 1.43 |
 
-The exchanges of replicas were [later removed](metadata-mechanisms.md).
+## Few peers from genesis
+
+The exchanges of replicas were [later removed](metadata-mechanisms.md). Instead, genesis breaks ties in favor of servers that already share a group.
+The reason above for leaving genesis alone was wrong: only the coordinator computes it.
+Mean Raft peers of a server, in the planner's model:
+
+| Servers per rack | Replicas | Before | Ties only (kept) | A new link costs as much as a replica |
+|---|---|---|---|---|
+| 11, 11, 10 | 3 | 21 | 7 | 4 |
+| 9, 8, 7 | 3 | 13 | 8 | 6 |
+| 11, 11, 10 | 5 | 15 | 13 | 16 |
+| 9, 8, 7 | 5 | 14 | 16 | 15 |
+| 7, 7, 6, 6, 6 | 5 | 22 | 17 | 13 |
+
+The last rule left unequal replica counts, which the planner would then move. Five replicas gain little, and a server that is added later still gets 20 or more peers.

@@ -23,6 +23,8 @@ type balancer struct {
 	candidates []*protocol.Node
 	// replicaCounts is by node ID, as it will be when the unfinished changes end.
 	replicaCounts map[uint32]int
+	// links breaks ties in favor of existing Raft peers. Only genesis sets it.
+	links linkSet
 }
 
 func newBalancer(d *draft, candidates []*protocol.Node) *balancer {
@@ -227,7 +229,8 @@ func (b *balancer) chooseNode(group *protocol.Group, kept []*protocol.Replica) (
 			slices.ContainsFunc(kept, func(replica *protocol.Replica) bool { return replica.NodeID() == node.Id }) {
 			continue
 		}
-		if cost := []int{b.scoreConflicts(node, kept), b.replicaCounts[node.Id]}; best == nil || slices.Compare(cost, bestCost) < 0 {
+		cost := []int{b.scoreConflicts(node, kept), b.replicaCounts[node.Id], b.links.countNewLinks(node, kept)}
+		if (best == nil) || (slices.Compare(cost, bestCost) < 0) {
 			best, bestCost = node, cost
 		}
 	}

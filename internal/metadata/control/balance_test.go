@@ -192,6 +192,19 @@ func TestGenesisIsBalancedAndStable(t *testing.T) {
 	m.requireBalanced(9)
 }
 
+func TestGenesisInUnequalRacksHasFewRaftPeers(t *testing.T) {
+	var racks []string
+	for index := range 32 {
+		racks = append(racks, []string{"a", "b", "c"}[index/11])
+	}
+	links := linkSet{}
+	for _, group := range newTestGenesis(newTestSettings(256), racks...).Groups {
+		links.addGroup(group)
+	}
+	meanPeerCount := len(links)/len(racks) - 1 // The set also pairs each node with itself.
+	require.LessOrEqual(t, meanPeerCount, 8)
+}
+
 func TestGenesisIgnoresNodeOrder(t *testing.T) {
 	nodes := []*protocol.Node{newMetadataNode(1, ""), newMetadataNode(2, ""), newMetadataNode(3, ""), newMetadataNode(4, "")}
 	expected := NewGenesis(newTestSettings(8), nodes, &protocol.AccessKey{Id: testAdminKeyID})

@@ -29,12 +29,18 @@ func NewGenesis(settings *protocol.Settings, metadataNodes []*protocol.Node, adm
 	d.raiseRevision()
 	balancer := newBalancer(d, genesis.Nodes)
 	leaderCounts := map[uint32]int{}
-	for _, group := range genesis.Groups {
+	links := linkSet{}
+	for index, group := range genesis.Groups {
+		// The first groups connect the nodes, and the others reuse those links.
+		if index == len(genesis.Nodes) {
+			balancer.links = links
+		}
 		for range settings.ReplicaCount {
 			if node := balancer.chooseNode(group, group.Replicas); node != nil {
 				balancer.addReplica(group, node)
 			}
 		}
+		links.addGroup(group)
 		leader := slices.MinFunc(group.Replicas, func(a, b *protocol.Replica) int {
 			return leaderCounts[a.NodeID()] - leaderCounts[b.NodeID()]
 		})
