@@ -137,6 +137,20 @@ func TestFailureOfLongCopyIsNoSuccess(t *testing.T) {
 	})
 }
 
+// A proxy may forward requests in HTTP/1.0, where a closed connection is the regular end of a response.
+func TestFailureOfLongCopyKeepsStatusInHTTP10(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f.put("/runs/source", testutil.GenerateBytes(1<<20))
+		f.delayStorage(time.Second)
+		request := f.newRequest("PUT /runs/copy", nil, sourceHeader, "X-Amz-Checksum-Crc32: AAAAAA==")
+		f.sign(request, sigv4.UnsignedPayload)
+		var wire strings.Builder
+		require.NoError(f, request.Write(&wire))
+		downgraded := strings.Replace(wire.String(), "HTTP/1.1", "HTTP/1.0", 1)
+		f.dial().sendBytes([]byte(downgraded)).receive().requireError(http.StatusBadRequest, "BadDigest")
+	})
+}
+
 func (f *fixture) delayStorage(delay time.Duration) {
 	for _, node := range f.cluster.ListNodes(config.RoleStorage) {
 		f.cluster.Network.SetDelay("gateway-1", node.Config.Name, delay)

@@ -22,7 +22,8 @@ const (
 // startKeepAlive sends blanks during a copy of size bytes.
 // The caller must not use the response until it has called stop.
 func (c *call) startKeepAlive(size int64) (stop func()) {
-	if !isLargeTransfer(size) {
+	// HTTP/1.0 has no chunks, so a connection that finishDocument closes would end a complete response with status 200.
+	if !isLargeTransfer(size) || !c.request.ProtoAtLeast(1, 1) {
 		return func() {}
 	}
 	delay := keepAliveInterval

@@ -31,6 +31,18 @@ type fieldCondition struct {
 	isPrefix    bool
 }
 
+func (c fieldCondition) acceptsValue(value string) bool {
+	if !c.isPrefix {
+		return value == c.value
+	}
+	if c.name != "content-type" {
+		return strings.HasPrefix(value, c.value)
+	}
+	// A browser obeys the last element of a list of content types, so each one needs the prefix.
+	lacksPrefix := func(element string) bool { return !strings.HasPrefix(strings.TrimSpace(element), c.value) }
+	return !slices.ContainsFunc(strings.Split(value, ","), lacksPrefix)
+}
+
 // ParseForm extracts the signature, of Version 4 or 2, and the policy from fields, whose names are in lowercase.
 func ParseForm(fields map[string]string) (*Authorization, *Policy, error) {
 	authorization := &Authorization{
@@ -125,9 +137,7 @@ func (p *Policy) CheckFields(fields map[string]string) error {
 	coveredNames := map[string]bool{}
 	for _, condition := range p.conditions {
 		coveredNames[condition.name] = true
-		value := fields[condition.name]
-		isSatisfied := (value == condition.value) || (condition.isPrefix && strings.HasPrefix(value, condition.value))
-		if !isSatisfied {
+		if !condition.acceptsValue(fields[condition.name]) {
 			return apierror.AccessDenied.Errorf("the field %.64q does not satisfy the policy", condition.name)
 		}
 	}

@@ -85,7 +85,10 @@ func (a *Authorization) parseVersion2PayloadHash(header http.Header) error {
 
 func verifyVersion2(request *http.Request, query url.Values, authorization *Authorization, secret string) error {
 	header := authorization.mergeHeaders(request, query)
-	lines := []string{request.Method, header.Get("Content-Md5"), header.Get("Content-Type"), authorization.timestamp}
+	// Every value is signed, so that the holder of a URL cannot add one.
+	contentMD5 := strings.Join(header["Content-Md5"], ",")
+	contentType := strings.Join(header["Content-Type"], ",")
+	lines := []string{request.Method, contentMD5, contentType, authorization.timestamp}
 	lines = append(lines, formatVersion2Headers(header)...)
 	// A newline in a parameter could pass for the boundary between two signed headers.
 	if slices.ContainsFunc(lines, func(line string) bool { return strings.Contains(line, "\n") }) {

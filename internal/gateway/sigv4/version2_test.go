@@ -41,6 +41,8 @@ func TestRefusesEditedVersion2Requests(t *testing.T) {
 		{"?", "?X-Amz-Meta-A=3&"},
 		{"3600", "3601"},
 		{"plain", "html"},
+		{"plain", "plain&content-type=text%2Fhtml"},
+		{"plain", "plain&Content-Type=text%2Fhtml"},
 		{"&x-amz-meta-a-b=", "%0Ax-amz-meta-a-b:"},
 		{"Host:", "X-Amz-Copy-Source: runs/other\r\nHost:"},
 	} {
