@@ -14,21 +14,22 @@ import (
 // escapedManifestName is the Path of a run's own top-level file named ManifestName.
 const escapedManifestName = "manifest%2Ejson"
 
-// encodePath returns the Path of the entry at localPath. Different local paths get different results.
-func encodePath(localPath string) (encoded string, isEscaped bool) {
-	if !needsEscaping(localPath) {
+// encodePath returns the Path of the entry at localPath. hasEntry reports whether the
+// run has an entry at another local path. Different entries get different results.
+func encodePath(localPath string, hasEntry func(string) bool) (encoded string, isEscaped bool) {
+	if !needsEscaping(localPath, hasEntry) {
 		return localPath, false
 	}
 	return escapeText(localPath), true
 }
 
-// needsEscaping reports whether localPath cannot be a key, or is the key of another path that needs escaping.
-func needsEscaping(localPath string) bool {
+// needsEscaping reports whether localPath cannot be a key, or is the key of another entry that needs escaping.
+func needsEscaping(localPath string, hasEntry func(string) bool) bool {
 	if localPath == ManifestName || !utf8.ValidString(localPath) {
 		return true
 	}
 	other := unescapeText(localPath, true)
-	return other != localPath && escapeText(other) == localPath && needsEscaping(other)
+	return other != localPath && escapeText(other) == localPath && needsEscaping(other, hasEntry) && hasEntry(other)
 }
 
 // escapeText percent-encodes "%", the bytes that are not UTF-8, and the dot of ManifestName.

@@ -19,9 +19,17 @@ func TestEncodedPathsAreDistinctAndReversible(t *testing.T) {
 		}
 		localPaths = extended
 	}
+	requireDistinctPaths(t, localPaths, func(string) bool { return true })
+	requireDistinctPaths(t, localPaths, func(localPath string) bool { return len(localPath)%3 != 0 })
+}
+
+func requireDistinctPaths(t *testing.T, localPaths []string, hasEntry func(string) bool) {
 	owners := map[string]string{ManifestName: "the manifest"}
 	for _, localPath := range localPaths {
-		encoded, isEscaped := encodePath(localPath)
+		if !hasEntry(localPath) {
+			continue
+		}
+		encoded, isEscaped := encodePath(localPath, hasEntry)
 		owner, isTaken := owners[encoded]
 		isReversible := unescapeText(encoded, isEscaped) == localPath
 		if (isTaken && owner != localPath) || !utf8.ValidString(encoded) || !isReversible {

@@ -234,3 +234,15 @@ func TestInvalidManifestWritesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestNameThatResemblesEscapedPathKeepsItsKey(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		// "%FB" is also the encoding of a byte that is not UTF-8.
+		run := fstest.MapFS{"10%FBS/R1.fastq": {Data: []byte("reads")}}
+		published, err := f.publishRun(writeRun(t, run), "run")
+		require.NoError(t, err)
+		require.Equal(t, 1, published.Manifest.FormatVersion)
+		f.requireContent("run/10%FBS/R1.fastq", []byte("reads"))
+		f.requireDownload("run", run)
+	})
+}

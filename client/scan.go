@@ -45,6 +45,11 @@ func (r localRun) getFullPath(localPath string) string {
 	return r.directory + string(filepath.Separator) + filepath.FromSlash(localPath)
 }
 
+func (r localRun) hasEntry(localPath string) bool {
+	_, err := os.Lstat(r.getFullPath(localPath))
+	return err == nil
+}
+
 // directoryScan describes a localRun at one time.
 type directoryScan struct {
 	localRun
@@ -89,7 +94,7 @@ func (s *directoryScan) addEntries(ctx context.Context, parentPath string, entri
 			}
 		case entry.Type().IsRegular() || s.isReadAsFile(localPath, entry):
 			var file ManifestFile
-			file.Path, file.IsEscaped = encodePath(localPath)
+			file.Path, file.IsEscaped = encodePath(localPath, s.hasEntry)
 			s.manifest.Files = append(s.manifest.Files, file)
 		case entry.Type() == fs.ModeSymlink:
 			s.addProblem(localPath, s.addLink(localPath))
@@ -117,7 +122,7 @@ func (s *directoryScan) addDirectory(ctx context.Context, localPath string, entr
 	}
 	s.addProblem(localPath, err)
 	var directory ManifestDirectory
-	directory.Path, directory.IsEscaped = encodePath(localPath)
+	directory.Path, directory.IsEscaped = encodePath(localPath, s.hasEntry)
 	info, err := entry.Info()
 	s.addProblem(localPath, err)
 	if err == nil {
@@ -133,7 +138,7 @@ func (s *directoryScan) addLink(localPath string) error {
 		return err
 	}
 	link := ManifestLink{Target: filepath.ToSlash(target)}
-	link.Path, link.IsEscaped = encodePath(localPath)
+	link.Path, link.IsEscaped = encodePath(localPath, s.hasEntry)
 	if !utf8.ValidString(target) {
 		link.Target = escapeText(link.Target)
 		link.IsTargetEscaped = true
@@ -175,13 +180,14 @@ func (s *directoryScan) readStates(ctx context.Context) error {
 
 // getState returns the state of the file at localPath, or the zero State if the scan has read none.
 func (s *directoryScan) getState(localPath string) localfile.State {
-	encoded, _ := encodePath(localPath)
 	comparePath := func(file ManifestFile, path string) int { return cmp.Compare(file.Path, path) }
-	index, isFound := slices.BinarySearchFunc(s.manifest.Files, encoded, comparePath)
-	if !isFound {
-		return localfile.State{}
+	for _, encoded := range []string{localPath, escapeText(localPath)} {
+		index, isFound := slices.BinarySearchFunc(s.manifest.Files, encoded, comparePath)
+		if isFound && (s.manifest.Files[index].GetLocalPath() == localPath) {
+			return s.states[index]
+		}
 	}
-	return s.states[index]
+	return localfile.State{}
 }
 
 // waitUntilConclusive returns once a write to any scanned file would change its timestamps.
