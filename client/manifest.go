@@ -18,6 +18,9 @@ import (
 // ManifestName is the last element of a manifest's key.
 const ManifestName = "manifest.json"
 
+// manifestContentType marks an object as a manifest. The files of a run have no content type.
+const manifestContentType = "application/json"
+
 const (
 	// A manifest has extendedFormatVersion only if a reader of baseFormatVersion would lose a link or misname a file.
 	baseFormatVersion     = 1

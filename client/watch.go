@@ -21,6 +21,9 @@ var ErrInvalidCursor = errors.New("invalid watch cursor")
 type WatchOptions struct {
 	// Prefix and Suffix select the keys that have both.
 	Prefix, Suffix string
+	// RunsOnly selects the manifests of published runs. Unlike a Suffix, with which it cannot be combined,
+	// it omits a run's own files named ManifestName, which are committed before the run is complete.
+	RunsOnly bool
 	// Cursor, unless empty, is a result of Watcher.GetCursor for the same bucket, Prefix and Suffix.
 	Cursor []byte
 	// CursorFile is the path that Watcher.SaveCursor writes. If the file exists, the watch resumes from it.
@@ -60,11 +63,17 @@ func (c *Client) Watch(ctx context.Context, bucket string, options WatchOptions)
 	if err != nil {
 		return nil, err
 	}
-	w.poller = startWatchPoller(c, w.cursor)
+	w.poller = startWatchPoller(c, w.cursor, options.RunsOnly)
 	return w, nil
 }
 
 func (w *Watcher) openCursor(ctx context.Context, bucket string, options WatchOptions) error {
+	if options.RunsOnly {
+		if options.Suffix != "" {
+			return fmt.Errorf("%w: both RunsOnly and Suffix are set", ErrInvalidArgument)
+		}
+		options.Suffix = "/" + ManifestName
+	}
 	if err := protocol.ValidateWatchFilter(options.Prefix, options.Suffix); err != nil {
 		return convertInvalid(err)
 	}

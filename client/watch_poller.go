@@ -30,6 +30,9 @@ type watchPoller struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	calls  sync.WaitGroup
+	// runsOnly is WatchOptions.RunsOnly.
+	runsOnly bool
+	bucket   string
 	// results has room for one element per shard, so a send never blocks.
 	results chan watchResult
 	// routesChanged is signalled after a change of the map or the announcement of a leader.
@@ -58,10 +61,11 @@ type watchResult struct {
 	err      error
 }
 
-func startWatchPoller(client *Client, cursor *watchCursor) *watchPoller {
+func startWatchPoller(client *Client, cursor *watchCursor, runsOnly bool) *watchPoller {
 	p := &watchPoller{
 		client: client, cursor: cursor, results: make(chan watchResult, len(cursor.Shards)),
 		polls: map[string]*longPoll{}, idleShardIDs: map[string][]uint32{},
+		runsOnly: runsOnly, bucket: cursor.Bucket,
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.routesChanged, p.unsubscribe = client.router.SubscribeToRoutes()
@@ -188,7 +192,7 @@ func (p *watchPoller) startLongPoll(address string, shardIDs []uint32) {
 	p.polls[address] = poll
 	p.calls.Go(func() {
 		defer cancel()
-		response, err := p.client.callWatch(ctx, address, request)
+		response, err := p.fetchEvents(ctx, address, request)
 		if err != nil {
 			sleepBeforeRetry(ctx, 0)
 		}
@@ -211,7 +215,7 @@ func (p *watchPoller) startLeaderSearch(shardIDs []uint32) {
 	callServer := func(ctx context.Context, address string, shardIDs []uint32) ([]*protocol.Redirect, error) {
 		ctx, cancel := p.client.limitStep(ctx)
 		defer cancel()
-		response, err := p.client.callWatch(ctx, address, cursor.newRequest(shardIDs))
+		response, err := p.fetchEvents(ctx, address, cursor.newRequest(shardIDs))
 		if err != nil {
 			return nil, err
 		}
@@ -233,6 +237,17 @@ func (p *watchPoller) startLeaderSearch(shardIDs []uint32) {
 			p.results <- watchResult{err: convertError(p.ctx, err, ErrUnavailable)}
 		}
 	})
+}
+
+// fetchEvents is callWatch with the filter that the servers do not apply.
+func (p *watchPoller) fetchEvents(
+	ctx context.Context, address string, request *protocol.WatchObjectsRequest,
+) (*protocol.WatchObjectsResponse, error) {
+	response, err := p.client.callWatch(ctx, address, request)
+	if (err == nil) && p.runsOnly {
+		response.Events, err = p.client.selectRunEvents(ctx, p.bucket, response.Events)
+	}
+	return response, err
 }
 
 func (c *Client) callWatch(

@@ -66,7 +66,7 @@ consume_runs() {
 }
 
 start_pipeline() {
-	"$cpstore" watch runs/sequencer-1/ --suffix /manifest.json --cursor-file "$work_directory/cursor" \
+	"$cpstore" watch runs/sequencer-1/ --runs --cursor-file "$work_directory/cursor" \
 		>"$work_directory/events" &
 	watch_pid=$!
 	consume_runs <"$work_directory/events" &

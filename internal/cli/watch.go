@@ -24,7 +24,7 @@ func (a *application) newWatchCommand() *cobra.Command {
 No version that stays current is missed. Deletes are not printed.
 
 With --cursor-file, the command resumes where it stopped. After a crash, it may repeat its last lines.`,
-		Example: "  cpstore watch runs/2027/ --suffix /manifest.json --cursor-file runs.cursor --json",
+		Example: "  cpstore watch runs/2027/ --runs --cursor-file runs.cursor --json",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 			bucket, prefix, _ := strings.Cut(arguments[0], "/")
@@ -39,8 +39,10 @@ With --cursor-file, the command resumes where it stopped. After a crash, it may 
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Suffix, "suffix", "", "print only the keys that end with `SUFFIX`")
+	flags.BoolVar(&options.RunsOnly, "runs", false, "print only the manifests of published runs")
 	flags.StringVar(&options.CursorFile, "cursor-file", "", "save the position in `FILE`, and resume from it")
 	flags.BoolVar(&options.SkipExisting, "skip-existing", false, "without a saved position, print only later commits")
+	command.MarkFlagsMutuallyExclusive("runs", "suffix")
 	return command
 }
 
