@@ -3,7 +3,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
 	"path/filepath"
 	"syscall"
 
@@ -20,10 +20,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cli/supervisor"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/config/inventory"
-	"github.com/curlew-genomics/cpstore/internal/metadata"
-	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/node"
-	"github.com/curlew-genomics/cpstore/internal/node/headroom"
 	"github.com/curlew-genomics/cpstore/internal/node/parallelism"
 )
 
@@ -52,11 +49,8 @@ func (a *application) newNodeCommand(name, short string) *cobra.Command {
 				return newUsageError("node %s has role %s, expected %s", nodeConfig.Name, nodeConfig.Role, name)
 			}
 			go parallelism.Adjust(command.Context(), countDiskWriters(nodeConfig))
-			if nodeConfig.Role == config.RoleMetadata {
-				cacheBytes := cmp.Or(int64(nodeConfig.CacheSize), multiraft.DefaultBlockCacheBytes)
-				headroom.LimitMemory(metadata.ComputeMemoryLimit(cacheBytes))
-				go headroom.Adjust(command.Context(), cacheBytes)
-			}
+			ballast := configureGarbageCollector(nodeConfig)
+			defer runtime.KeepAlive(ballast)
 			// Without a handler, a write to a standard error whose reader has exited would end the server.
 			signal.Ignore(syscall.SIGPIPE)
 			logger, closeLog := a.newLogger(logLevel)
