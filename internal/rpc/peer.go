@@ -138,25 +138,7 @@ func (p *peer) recordFailure(err error) {
 	p.dialError, p.nextDialTime = err, time.Now().Add(async.AddJitter(p.reconnectDelay, 50, 100))
 	if !errors.Is(err, ErrLocalResource) {
 		p.isDown.Store(true)
-		p.markSuspect()
 	}
-}
-
-// markSuspect must follow each change that makes isResponsive false.
-func (p *peer) markSuspect() { p.pool.suspects.Store(p.address, p) }
-
-// clearSuspicion removes a responsive peer from Pool.suspects, and reports whether it did.
-func (p *peer) clearSuspicion() bool {
-	if !p.isResponsive() {
-		return false
-	}
-	p.pool.suspects.Delete(p.address)
-	// The deletion may have undone a concurrent markSuspect.
-	isResponsive := p.isResponsive()
-	if !isResponsive {
-		p.markSuspect()
-	}
-	return isResponsive
 }
 
 func (p *peer) isResponsive() bool {
