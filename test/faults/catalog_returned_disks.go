@@ -22,6 +22,11 @@ func (f *fault) planReturnedDisks() {
 	}
 	targets := f.pickHosts(config.RoleStorage, int(f.settings.ParityFragments)+1)
 	f.isExclusive = true
+	// With short timers, each original disk mostly leaves the map before the next is swapped.
+	var removalDelay time.Duration
+	if (f.settings.RepairDelay.Duration <= timerSlack) && (f.random.IntN(4) > 0) {
+		removalDelay = f.settings.RepairDelay.Duration + maxStatusAge
+	}
 	f.inject = func() error {
 		f.waitUntilHealthy(f.operateCluster)
 		objects := f.workload.PutStripedObjects(f.random)
@@ -33,6 +38,7 @@ func (f *fault) planReturnedDisks() {
 				return err
 			}
 			f.waitUntilHealthy(f.operateCluster)
+			time.Sleep(removalDelay)
 		}
 		f.addUndo(func() error {
 			defer objects.Release()

@@ -262,6 +262,13 @@ var mutants = []mutant{
 		substitutions:    []substitution{skipFileCheck},
 	},
 	{
+		name:             "returned-disk-rule",
+		faultKinds:       "returned-disks",
+		simulatedFlags:   []string{"-duration=4m", "-lease=15s"},
+		expectedPromises: []history.Promise{history.Durability},
+		substitutions:    []substitution{{"internal/metadata/control/register.go", "disk.IsReturned = true", ""}},
+	},
+	{
 		name:             "log-queue",
 		faultKinds:       "blocked-log",
 		needsProcesses:   true,
