@@ -134,7 +134,7 @@ func (r *recorder) checkGroup(checked *group) {
 			r.AddViolation(violation.Promise, "key %s: %s; history: %s", k.name, violation.Message, r.saveHistory(k, operations))
 		}
 		for _, operation := range operations {
-			if operation.Result.IsDefinite() {
+			if operation.Result.IsDefinite() && (operation.Kind != history.Event) {
 				definiteCalls[operation.Call] = true
 			}
 		}
