@@ -110,6 +110,9 @@ func TestProcessCluster(t *testing.T) {
 	}
 	options := LocalOptions{Options: newOptions(t, 0), BasePort: testcluster.ReservePorts(t), Lease: 2 * time.Second}
 	options.Duration, options.WorkerCount, options.ThinkTime, options.Directory = 30*time.Second, 8, 10*time.Millisecond, t.TempDir()
+	if len(options.FaultKinds) == 0 {
+		options.FaultKinds = ListFaultKinds() // The default repeats the replica moves, which take up to 25 s each.
+	}
 	report, err := RunLocal(t.Context(), options)
 	require.NoError(t, err)
 	requireNoViolation(t, report)
