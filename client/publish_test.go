@@ -268,7 +268,7 @@ func TestPublishRefusesADirectoryWithoutFiles(t *testing.T) {
 }
 
 func TestOversizedManifestIsRefusedBeforeAnyUpload(t *testing.T) {
-	runInCluster(t, func(t *testing.T, f *fixture) {
+	runSlowInCluster(t, func(t *testing.T, f *fixture) {
 		directory := t.TempDir()
 		// JSON encodes "<" in 6 bytes, so 45,000 entries exceed 256 MiB.
 		parent := filepath.Join(directory, strings.Repeat(strings.Repeat("<", 250)+"/", 4))
