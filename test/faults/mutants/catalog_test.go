@@ -119,6 +119,7 @@ var mutants = []mutant{
 	{
 		name:             "leader-fsync",
 		faultKinds:       "total-power-loss,slow-disk",
+		needsManySeeds:   true,
 		simulatedFlags:   []string{"-duration=2m"},
 		expectedPromises: []history.Promise{history.Linearizability, history.ExactlyOnce, history.Durability},
 		// A leader counts its own copy of an entry toward the quorum before that copy is durable.
