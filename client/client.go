@@ -48,6 +48,7 @@ type Client struct {
 	logger    *slog.Logger
 	memory    memoryBudget
 	leases    leaseKeeper
+	activity  activity
 	tracer    tracer
 	isClosed  atomic.Bool
 

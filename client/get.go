@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -112,6 +113,7 @@ func (c *Client) openReader(
 		fetch.end = int64(request.Offset + request.Length)
 		onProvisional = fetch.start
 	}
+	startTime := time.Now()
 	info, response, err := c.lookUpInfo(ctx, t, request, onProvisional)
 	if err != nil {
 		return nil, err
@@ -125,6 +127,7 @@ func (c *Client) openReader(
 	r.stream.reader = r
 	r.provisionalFetch = fetch
 	r.traced = traced
+	r.recordLookup(time.Since(startTime))
 	if options.Range == nil {
 		r.stream.restart(0, info.Size)
 	} else if err := r.SetRange(*options.Range); err != nil {

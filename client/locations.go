@@ -40,6 +40,8 @@ type locations struct {
 	// isSuperseded is set once a lookup has shown that the version is not current.
 	isSuperseded bool
 	isExpired    bool
+	// lookupDuration is the part of the reported latency that precedes the first read.
+	lookupDuration time.Duration
 }
 
 // window holds consecutive stripes, whose fragments stay in place for one lease from requestedAt.
@@ -187,6 +189,9 @@ func (l *locations) executeRead(ctx context.Context, read plannedRead) ([]*buffe
 	for retryIndex := 0; ; retryIndex++ {
 		hasRead := l.hasRead.Swap(true)
 		pieces, err := l.client.readExtent(ctx, read, !hasRead)
+		if err == nil {
+			l.recordRead(int(read.extent.Length), time.Since(startedAt), !hasRead)
+		}
 		if err = convertError(ctx, err, ErrUnavailable); !errors.Is(err, ErrUnreadable) && !errors.Is(err, ErrUnavailable) {
 			return pieces, err
 		}

@@ -193,6 +193,9 @@ func (p *partPipeline) renewPart(ctx context.Context) error {
 
 func (c *Client) stageStripe(ctx context.Context, t target, data []byte) (*protocol.Stripe, error) {
 	stripe, err := c.transfer.Stage(ctx, c.newAttemptID(t), data)
+	if err == nil {
+		c.addWrittenBytes(len(data))
+	}
 	return stripe, convertError(ctx, err, ErrUnavailable)
 }
 

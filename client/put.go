@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -117,8 +118,10 @@ type StagedObject struct {
 
 	// The content is one of these three.
 	inlineData []byte
-	stripe     *protocol.Stripe
-	uploadID   []byte
+	// stageDuration is the part of the reported latency that precedes the commit.
+	stageDuration time.Duration
+	stripe        *protocol.Stripe
+	uploadID      []byte
 	// parts belongs to uploadID.
 	parts []*protocol.Part
 
@@ -136,7 +139,10 @@ func (c *Client) Stage(ctx context.Context, bucket, key string, source io.Reader
 }
 
 func (s *StagedObject) stage(ctx context.Context, bucket, key string, source io.Reader) (*StagedObject, error) {
-	if err := s.stageVerifiedSource(ctx, bucket, key, source); err != nil {
+	startTime := time.Now()
+	err := s.stageVerifiedSource(ctx, bucket, key, source)
+	s.stageDuration = time.Since(startTime)
+	if err != nil {
 		return nil, wrapError("put", bucket, key, s.convertError(ctx, err))
 	}
 	// A generated write ID is issued only now, so that a long upload does not age it.
@@ -290,9 +296,11 @@ func (s *StagedObject) commitContent(ctx context.Context, options CommitOptions)
 	commit := &protocol.Commit{Write: s.write, Condition: s.options.encode(), Object: object, InlineData: s.inlineData, Stripe: s.stripe, UploadId: s.uploadID}
 	commit.Receipt = []byte(options.Receipt)
 	commit.Parts = s.parts
+	startTime := time.Now()
 	info, err := s.client.commitObject(ctx, "put", s.target, commit)
 	switch {
 	case err == nil:
+		s.recordCommit(time.Since(startTime))
 		return info, nil
 	case errors.Is(err, ErrOutcomeUnknown):
 		s.isOutcomeUnknown.Store(true)

@@ -71,6 +71,7 @@ func (c *Client) endOperation(operation *tracedOperation, err error) {
 	if isClusterFailure(err) {
 		t.failureCount.Add(1)
 	}
+	c.scheduleActivityReport()
 	if operation == nil {
 		return
 	}

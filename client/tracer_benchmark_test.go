@@ -39,3 +39,20 @@ func BenchmarkTraceOfPut(b *testing.B) {
 		c.endOperation(traced, nil)
 	}
 }
+
+// BenchmarkActivityOfPut performs only what a put adds for the activity report.
+func BenchmarkActivityOfPut(b *testing.B) {
+	c := new(Client)
+	c.activity.isReportScheduled.Store(true)
+	b.ReportAllocs()
+	b.RunParallel(func(iterations *testing.PB) {
+		staged := &StagedObject{client: c}
+		for iterations.Next() {
+			startTime := time.Now()
+			c.addWrittenBytes(64 << 10)
+			staged.stageDuration = time.Since(startTime)
+			startTime = time.Now()
+			staged.recordCommit(time.Since(startTime))
+		}
+	})
+}

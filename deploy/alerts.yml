@@ -1,5 +1,5 @@
-# Prometheus alert rules for one cpstore cluster. Scrape /metrics on every metadata server:
-# only the control group's current leader exports the cpstore_cluster_* gauges.
+# Prometheus alert rules for one cpstore cluster. Scrape /metrics on every metadata and storage server.
+# Only the control group's current leader exports the cpstore_cluster_* gauges.
 # Test with: promtool test rules deploy/alerts_test.yml
 groups:
   - name: cpstore
@@ -151,3 +151,44 @@ groups:
         annotations:
           summary: "{{ $value }} fragment deletes are queued, and the number is not falling."
           description: "Deletes wait for their disk. Restart its server, or drain the disk if it will not return."
+      - alert: CpstoreClientsFailing
+        expr: max(cpstore_cluster_client_failures_per_second) / max(cpstore_cluster_client_operations_per_second) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the clients' operations fail."
+          description: "Read the verdict of cpstore status. If it names no other fault, check for overload and the clients' network."
+      - alert: CpstoreClientsSlow
+        expr: max(cpstore_cluster_client_put_p99_seconds) >= 0.25 or max(cpstore_cluster_client_get_p99_seconds) >= 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Clients see a p99 of {{ $value | humanizeDuration }}."
+          description: "Follow 'Finding out why a request was slow' in docs/monitoring.md."
+      - alert: CpstoreStorageDiskOffline
+        expr: cpstore_storage_disk_offline == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.disk }} of {{ $labels.instance }} is offline."
+          description: "cpstore status gives the reason. Replace or drain the disk. If it is drained, remove it from the server's disks."
+      - alert: CpstoreStorageDiskNearlyFull
+        expr: cpstore_storage_free_bytes / cpstore_storage_capacity_bytes < 0.05
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.disk }} of {{ $labels.instance }} has {{ $value | humanizePercentage }} free."
+          description: "Add capacity, or free the space that other programs use on it."
+      - alert: CpstoreStorageDiskCorrupt
+        expr: increase(cpstore_storage_corrupt_fragments_total[6h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.disk }} of {{ $labels.instance }} has corrupt fragments."
+          description: "Repair rebuilds them. Check the device's SMART data and the kernel log, and drain the disk if this recurs."
+      - alert: CpstoreStorageDiskSlow
+        expr: rate(cpstore_storage_sync_seconds_sum[5m]) / rate(cpstore_storage_sync_seconds_count[5m]) > 0.25
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.disk }} of {{ $labels.instance }} takes {{ $value | humanizeDuration }} per sync."
+          description: "Check the device and what else uses it, or drain the disk."

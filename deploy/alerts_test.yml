@@ -182,3 +182,44 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 89m
         exp_samples: []
+  - name: the alerts of a disk name only the faulty one
+    interval: 1m
+    input_series:
+      - {series: cpstore_cluster_map_epoch, values: 7x30}
+      - {series: 'cpstore_storage_disk_offline{instance="storage-1", disk="/mnt/a"}', values: 1x30}
+      - {series: 'cpstore_storage_disk_offline{instance="storage-1", disk="/mnt/b"}', values: 0x30}
+      - {series: 'cpstore_storage_capacity_bytes{instance="storage-1", disk="/mnt/a"}', values: 100x30}
+      - {series: 'cpstore_storage_capacity_bytes{instance="storage-1", disk="/mnt/b"}', values: 100x30}
+      - {series: 'cpstore_storage_free_bytes{instance="storage-1", disk="/mnt/a"}', values: 4x30}
+      - {series: 'cpstore_storage_free_bytes{instance="storage-1", disk="/mnt/b"}', values: 6x30}
+      - {series: 'cpstore_storage_corrupt_fragments_total{instance="storage-1", disk="/mnt/a"}', values: 0x10 1x20}
+      - {series: 'cpstore_storage_corrupt_fragments_total{instance="storage-1", disk="/mnt/b"}', values: 3x30}
+      - {series: 'cpstore_storage_sync_seconds_sum{instance="storage-1", disk="/mnt/a"}', values: 0+30x30}
+      - {series: 'cpstore_storage_sync_seconds_sum{instance="storage-1", disk="/mnt/b"}', values: 0+20x30}
+      - {series: 'cpstore_storage_sync_seconds_count{instance="storage-1", disk="/mnt/a"}', values: 0+100x30}
+      - {series: 'cpstore_storage_sync_seconds_count{instance="storage-1", disk="/mnt/b"}', values: 0+100x30}
+    promql_expr_test:
+      - expr: count by (alertname, disk) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="CpstoreStorageDiskOffline", disk="/mnt/a"}', value: 1}
+          - {labels: '{alertname="CpstoreStorageDiskNearlyFull", disk="/mnt/a"}', value: 1}
+          - {labels: '{alertname="CpstoreStorageDiskCorrupt", disk="/mnt/a"}', value: 1}
+          - {labels: '{alertname="CpstoreStorageDiskSlow", disk="/mnt/a"}', value: 1}
+  - name: idle clients raise nothing, and slow and failing ones do
+    interval: 1m
+    input_series:
+      - {series: cpstore_cluster_map_epoch, values: 7x30}
+      - {series: cpstore_cluster_client_operations_per_second, values: 0x14 100x15}
+      - {series: cpstore_cluster_client_failures_per_second, values: 0x14 2x15}
+      - {series: cpstore_cluster_client_put_p99_seconds, values: NaN+0x30}
+      - {series: cpstore_cluster_client_get_p99_seconds, values: NaN+0x14 0.4x15}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 29m
+        exp_samples:
+          - {labels: '{alertname="CpstoreClientsFailing"}', value: 1}
+          - {labels: '{alertname="CpstoreClientsSlow"}', value: 1}

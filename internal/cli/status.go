@@ -22,16 +22,10 @@ func (a *application) newStatusCommand() *cobra.Command {
 	var waitTimeout time.Duration
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show the nodes, the shards, repair and reclamation",
+		Short: "Show a verdict, the nodes, the shards, repair and reclamation",
 		Args:  cobra.NoArgs,
 		RunE: a.runWithRouter(func(ctx context.Context, router *routing.Router, _ []string) error {
-			ctx, cancel := context.WithTimeout(ctx, cmp.Or(waitTimeout, a.requestTimeout))
-			defer cancel()
-			getStatus := admin.GetStatus
-			if waitTimeout != 0 {
-				getStatus = admin.WaitUntilHealthy
-			}
-			status, err := getStatus(ctx, router)
+			status, err := a.readStatus(ctx, router, waitTimeout)
 			if status == nil {
 				return err
 			}
@@ -43,8 +37,45 @@ func (a *application) newStatusCommand() *cobra.Command {
 	return command
 }
 
+// readStatus may return a status together with an error.
+func (a *application) readStatus(
+	ctx context.Context, router *routing.Router, waitTimeout time.Duration,
+) (*admin.Status, error) {
+	if waitTimeout != 0 {
+		ctx, cancel := context.WithTimeout(ctx, waitTimeout)
+		defer cancel()
+		return admin.WaitUntilHealthy(ctx, router)
+	}
+	// An operator needs a prompt answer in an outage, whereas a program may rely on the retries.
+	minWait := admin.ShortLeaderWait
+	if a.isJSON {
+		minWait = a.requestTimeout
+	}
+	return admin.DiagnoseCluster(ctx, router, minWait, a.requestTimeout)
+}
+
+func writeVerdict(text *strings.Builder, verdict admin.Verdict) {
+	fmt.Fprintf(text, "%s at %s\n", strings.ToUpper(verdict.Level), time.Now().UTC().Format(time.RFC3339))
+	for _, finding := range slices.Concat(verdict.Outages, verdict.Warnings) {
+		fmt.Fprintf(text, "  %s\n", quoteText(finding))
+	}
+	fmt.Fprintln(text)
+}
+
+func writeClientActivity(text *strings.Builder, clients *admin.ClientActivity) {
+	if clients == nil {
+		return
+	}
+	fmt.Fprintf(text, "clients:      %.1f operations/s, %.1f errors/s; put p99 %s, get p99 %s",
+		clients.OperationsPerSecond, clients.FailuresPerSecond,
+		admin.FormatLatency(clients.PutP99Ms), admin.FormatLatency(clients.GetP99Ms))
+	fmt.Fprintf(text, "; %s/s written, %s/s read\n",
+		humanize.IBytes(uint64(clients.WrittenBytesPerSecond)), humanize.IBytes(uint64(clients.ReadBytesPerSecond)))
+}
+
 func formatStatus(status *admin.Status) string {
 	var text strings.Builder
+	writeVerdict(&text, status.Verdict)
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tADDRESS\tRACK\tVERSION\tSTATE\tDETAILS")
 	// Comparing lengths first puts storage-9 before storage-10.
@@ -55,6 +86,9 @@ func formatStatus(status *admin.Status) string {
 		state, details := node.State, ""
 		if node.IsDown {
 			state += ", down"
+		}
+		if status.IsPartial && (node.Role == "gateway") {
+			state += ", not polled"
 		}
 		if !node.MaintenanceEnd.IsZero() {
 			state += ", in maintenance until " + node.MaintenanceEnd.Format(time.RFC3339)
@@ -84,6 +118,10 @@ func formatStatus(status *admin.Status) string {
 	table.Flush()
 	capacity, repair, reclamation := status.Capacity, status.Repair, status.Reclamation
 	fmt.Fprintf(&text, "\nobjects:      %d, %s\n", status.ObjectCount, humanize.IBytes(status.ObjectBytes))
+	if len(status.LeaderlessShardIDs) > 0 {
+		fmt.Fprintf(&text, "              not counting %d shards without a leader\n", len(status.LeaderlessShardIDs))
+	}
+	writeClientActivity(&text, status.Clients)
 	fmt.Fprintf(&text, "capacity:     %s stored, %s free\n", humanize.IBytes(capacity.StoredBytes), humanize.IBytes(capacity.FreeBytes))
 	if capacity.FlashTotalBytes > 0 && capacity.FlashTotalBytes < capacity.TotalBytes {
 		fmt.Fprintf(&text, "              flash has %s of %s free\n",
@@ -118,6 +156,9 @@ func formatStatus(status *admin.Status) string {
 		repair.RepairedFragmentCount, humanize.IBytes(uint64(repair.BytesPerSecond)), repair.LostDiskCount, repair.DrainingDiskCount)
 	if status.IsRebalancingPaused {
 		fmt.Fprintln(&text, "              rebalancing is paused")
+	}
+	for _, drain := range status.Drains {
+		fmt.Fprintf(&text, "drain:        %s: %s\n", quoteText(drain.FormatTarget()), drain.Description)
 	}
 	fmt.Fprintf(&text, "reclamation:  %d deletes queued, %d fragments unconfirmed (oldest %.0f s)",
 		reclamation.QueuedDeleteCount, reclamation.UnconfirmedFragmentCount, reclamation.OldestUnconfirmedAgeSeconds)

@@ -3,6 +3,7 @@ package cli
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,4 +26,24 @@ func TestStatusTextGroupsRecommendedSysctls(t *testing.T) {
 		{Name: "storage-3", RecommendedSysctls: []string{"net.core.somaxconn=4096"}},
 	}})
 	require.Contains(t, text, "set net.core.somaxconn=4096 on 2 of 3 nodes, such as storage-2")
+}
+
+func TestStatusWithoutAMetadataMajority(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		require.Regexp(t, "^HEALTHY at ", f.runCommand(exitSuccess, "status", "--wait", "1m").stdout)
+		f.GetNode("metadata-1").Kill()
+		f.Network.Isolate("metadata-3")
+		time.Sleep(5 * time.Second)
+
+		startTime := time.Now()
+		text := f.runCommand(exitUnavailable, "status").stdout
+		require.Less(t, time.Since(startTime), 5*time.Second)
+		require.Regexp(t, "^OUTAGE at ", text)
+		require.Contains(t, text, "3 of 3 shards, which have no leader: 0, 1, 2\n")
+		require.Contains(t, text, "2 nodes down: metadata-1, metadata-3\n")
+
+		text = f.runCommand(exitUnavailable, "status", "--json").stdout
+		require.Contains(t, text, `"is_partial":true`)
+		require.Contains(t, text, `"under_replicated_shard_count":4`)
+	})
 }

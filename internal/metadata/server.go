@@ -224,6 +224,7 @@ func (s *Server) registerHandlers() {
 	rpc.Handle(server, protocol.Method_LIST_OBJECTS, rpc.AccessKey, trackHandler(s, s.handleListObjects))
 	rpc.Handle(server, protocol.Method_WATCH_OBJECTS, rpc.AccessKey, trackHandler(s, s.handleWatchObjects))
 	rpc.Handle(server, protocol.Method_LIST_UPLOADS, rpc.AccessKey, trackHandler(s, s.handleListUploads))
+	rpc.Handle(server, protocol.Method_GET_BUCKET_USAGE, rpc.AccessAdmin, trackHandler(s, s.handleGetBucketUsage))
 	rpc.Handle(server, protocol.Method_LIST_PARTS, rpc.AccessKey, trackHandler(s, s.handleListParts))
 	rpc.Handle(server, protocol.Method_GET_OUTCOME, rpc.AccessKey, trackHandler(s, s.handleGetOutcome))
 	rpc.Handle(server, protocol.Method_GET_VERDICTS, rpc.AccessNode, trackHandler(s, s.handleGetVerdicts))

@@ -172,6 +172,7 @@ func TestAccessKeyReachesOnlyListedMethods(t *testing.T) {
 	expected := []string{
 		"WRITE_FRAGMENT", "READ_FRAGMENT", "PROPOSE", "LOOKUP", "LIST_OBJECTS", "LIST_UPLOADS", "LIST_PARTS", "GET_OUTCOME",
 		"WATCH_OBJECTS", "REPORT_FRAGMENTS", "WATCH_MAP", "GET_MAP", "CREATE_BUCKET", "UPDATE_BUCKET", "DELETE_BUCKET",
+		"REPORT_ACTIVITY",
 	}
 	runWithAndWithoutTLS(t, func(f *fixture) {
 		pool := f.newPool(f.user, f.tlsConfig)
@@ -243,7 +244,7 @@ func TestHTTPListenersRefuseBadCredentials(t *testing.T) {
 		for _, credential := range append(listBadCredentials(f.administrator), f.getNodeCredential()) {
 			requireRefusal(http.StatusUnauthorized, credential)
 		}
-		requireRefusal(http.StatusForbidden, f.user)
+		requireRefusal(http.StatusUnauthorized, f.user)
 		for _, node := range f.cluster.ListNodes("") {
 			for _, path := range []string{"/", "/debug/pprof/"} {
 				require.Equal(f, http.StatusOK, getHTTPStatus(node.Config.HTTPAddress+path, f.administrator))

@@ -14,10 +14,13 @@ import (
 type Histogram map[int64]int64
 
 // AddLatency counts latency in a bucket of 8 significant bits, which is less than 1% wide.
-func (h Histogram) AddLatency(latency time.Duration) {
-	microseconds := max(latency.Microseconds(), 0)
+func (h Histogram) AddLatency(latency time.Duration) { h.AddCount(latency.Microseconds(), 1) }
+
+// AddCount is AddLatency for count equal latencies.
+func (h Histogram) AddCount(microseconds, count int64) {
+	microseconds = max(microseconds, 0)
 	mask := int64(1)<<max(bits.Len64(uint64(microseconds))-8, 0) - 1
-	h[microseconds|mask]++
+	h[microseconds|mask] += count
 }
 
 // AddHistogram adds the counts of other.

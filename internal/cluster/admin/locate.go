@@ -30,16 +30,22 @@ func Locate(ctx context.Context, router *routing.Router, bucketName, key string)
 	if err != nil {
 		return nil, err
 	}
-	view, err := router.Refresh(ctx)
+	_, err = router.Refresh(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return status.LocateObject(ctx, router, bucketName, key)
+}
+
+// LocateObject is Locate with the router's cached map. It needs only the leader of the key's shard.
+func (s *Status) LocateObject(ctx context.Context, router *routing.Router, bucketName, key string) (*Location, error) {
+	view := router.View()
 	bucket := view.BucketByName(bucketName)
 	if bucket == nil {
 		return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "bucket %q does not exist", bucketName)
 	}
 	location := &Location{ShardID: protocol.ComputeShardID(bucket.Id, key, view.Settings().ShardCount)}
-	for _, group := range status.Details.Groups {
+	for _, group := range s.Details.Groups {
 		if group.GroupId == location.ShardID {
 			location.Leader = view.Node(group.LeaderNodeId).GetName()
 		}

@@ -15,7 +15,13 @@ import (
 
 // Status summarizes a cluster. Sums over shards omit the leaderless ones, and removed nodes and disks are omitted.
 type Status struct {
-	Epoch uint64 `json:"epoch"`
+	Verdict Verdict `json:"verdict"`
+	// IsPartial means that no control leader answered. The status then comes from a cached map and a poll of its
+	// servers. It has no history, clock skews or heartbeat ages, and says nothing about gateways.
+	IsPartial bool   `json:"is_partial,omitempty"`
+	Epoch     uint64 `json:"epoch"`
+	// LeaderlessShardIDs excludes the control group.
+	LeaderlessShardIDs []uint32 `json:"leaderless_shard_ids,omitempty"`
 	// ShardCount excludes the control group; the two counts after it include that group.
 	ShardCount                uint32 `json:"shard_count"`
 	UnderReplicatedShardCount uint32 `json:"under_replicated_shard_count"`
@@ -52,15 +58,19 @@ type Status struct {
 	Capacity    Capacity    `json:"capacity"`
 	Repair      Repair      `json:"repair"`
 	Reclamation Reclamation `json:"reclamation"`
+	// Clients is nil if no client has reported recently.
+	Clients *ClientActivity `json:"clients,omitempty"`
+	Drains  []DrainProgress `json:"drains,omitempty"`
 	// Nodes is sorted by role and name.
 	Nodes []NodeStatus `json:"nodes"`
 	// Details is the control leader's reply, from which the other fields are computed.
 	Details *protocol.ClusterStatus `json:"-"`
 
 	lostOfflineDiskCount int
+	fileSystems          FileSystemSet
 }
 
-// Capacity describes the active disks. Disks that share a file system each count all of it.
+// Capacity describes the active disks. A file system that several of them share counts once.
 type Capacity struct {
 	TotalBytes       uint64  `json:"total_bytes"`
 	FreeBytes        uint64  `json:"free_bytes"`
@@ -161,6 +171,8 @@ type DiskStatus struct {
 	DrainedShardCount int `json:"drained_shard_count,omitempty"`
 	// IsReturned means that the disk is back after its replacement, and that nothing is deleted from it yet.
 	IsReturned bool `json:"is_returned,omitempty"`
+
+	fileSystem fileSystemKey
 }
 
 // GetStatus asks the control leader for the cluster's state.
@@ -227,6 +239,9 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 		latest := details.History[sampleCount-1]
 		status.Repair.BytesPerSecond, status.Reclamation.BytesPerSecond = latest.RepairedBytesPerSecond, latest.ReclaimedBytesPerSecond
 	}
+	status.Clients = summarizeClients(details.History)
+	status.Drains = status.listDrains(view)
+	status.Verdict = status.computeVerdict()
 	return status
 }
 
@@ -240,6 +255,9 @@ func (s *Status) addGroup(view *clustermap.View, group *protocol.GroupStatus, un
 	if group.GroupId == protocol.ControlGroupID {
 		s.ControlLeader = view.Node(group.LeaderNodeId).GetName()
 		return
+	}
+	if group.LeaderNodeId == 0 {
+		s.LeaderlessShardIDs = append(s.LeaderlessShardIDs, group.GroupId)
 	}
 	report, repair := group.Report, group.Report.GetRepair()
 	s.ObjectCount += report.GetObjectCount()
@@ -265,6 +283,7 @@ func (s *Status) addGroup(view *clustermap.View, group *protocol.GroupStatus, un
 
 // addDisks adds every disk to the totals, and returns their statuses by node ID.
 func (s *Status) addDisks(view *clustermap.View, drainedShardCounts map[uint32]int) map[uint32][]DiskStatus {
+	s.fileSystems = FileSystemSet{}
 	disks := map[uint32][]DiskStatus{}
 	reports := map[uint32]*protocol.DiskReport{}
 	for _, node := range s.Details.Nodes {
@@ -284,7 +303,7 @@ func (s *Status) addDisks(view *clustermap.View, drainedShardCounts map[uint32]i
 		if disk.State == protocol.State_STATE_REMOVED || isRebuilt {
 			continue
 		}
-		diskStatus := s.addDisk(disk, reports[disk.Id])
+		diskStatus := s.addDisk(view.Node(disk.NodeId), disk, reports[disk.Id])
 		diskStatus.DrainedShardCount = drainedShardCounts[disk.Id]
 		disks[disk.NodeId] = append(disks[disk.NodeId], diskStatus)
 		// The shards learn of a failure from the map, which follows the heartbeats by seconds.
@@ -297,13 +316,14 @@ func (s *Status) addDisks(view *clustermap.View, drainedShardCounts map[uint32]i
 }
 
 // addDisk adds a disk to the totals and returns its own status. report may be nil.
-func (s *Status) addDisk(disk *protocol.Disk, report *protocol.DiskReport) DiskStatus {
+func (s *Status) addDisk(node *protocol.Node, disk *protocol.Disk, report *protocol.DiskReport) DiskStatus {
 	status := DiskStatus{
 		ID: disk.Id, Path: disk.Path, State: formatEnum(disk.State.String()), IsOffline: disk.IsOffline || report.GetIsOffline(),
 		CapacityBytes: disk.CapacityBytes, FreeBytes: disk.FreeBytes, StoredBytes: disk.StoredBytes, FragmentCount: report.GetFragmentCount(),
 		Class: disk.Class.FormatName(),
 	}
 	status.OfflineReason = report.GetOfflineReason()
+	status.fileSystem = newFileSystemKey(node, disk)
 	status.IsReturned = disk.IsReturned
 	if report != nil && !report.IsOffline {
 		status.CapacityBytes, status.FreeBytes, status.StoredBytes = report.CapacityBytes, report.FreeBytes, report.StoredBytes
@@ -325,9 +345,12 @@ func (s *Status) addDisk(disk *protocol.Disk, report *protocol.DiskReport) DiskS
 		if isFull(report) {
 			s.Capacity.FullDiskCount++
 		}
-		s.Capacity.TotalBytes += status.CapacityBytes
-		s.Capacity.FreeBytes += status.FreeBytes
-		if disk.Class == protocol.DiskClass_DISK_CLASS_FLASH {
+		isFirst := s.fileSystems.AddDisk(status)
+		if isFirst {
+			s.Capacity.TotalBytes += status.CapacityBytes
+			s.Capacity.FreeBytes += status.FreeBytes
+		}
+		if isFirst && (disk.Class == protocol.DiskClass_DISK_CLASS_FLASH) {
 			s.Capacity.FlashTotalBytes += status.CapacityBytes
 			s.Capacity.FlashFreeBytes += status.FreeBytes
 		}

@@ -83,7 +83,7 @@ func Open(options Options) (*Agent, error) {
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	if options.Server != nil {
 		rpc.Handle(options.Server, protocol.Method_GET_WITNESS, rpc.AccessNode, a.handleGetWitness)
-		rpc.Handle(options.Server, protocol.Method_GET_HEARTBEAT, rpc.AccessNode, a.getHeartbeat)
+		rpc.Handle(options.Server, protocol.Method_GET_HEARTBEAT, rpc.AccessAdmin, a.getHeartbeat)
 		a.workers.Go(a.enforceRevocations)
 	}
 	a.workers.Go(func() {

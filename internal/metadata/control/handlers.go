@@ -17,6 +17,7 @@ func (s *Service) registerHandlers() {
 	rpc.Handle(server, protocol.Method_HEARTBEAT, rpc.AccessNode, s.receiveHeartbeat)
 	rpc.Handle(server, protocol.Method_DELETE_BUCKET, rpc.AccessKey, s.deleteBucket)
 	rpc.Handle(server, protocol.Method_GET_STATUS, rpc.AccessAdmin, s.getStatus)
+	rpc.Handle(server, protocol.Method_REPORT_ACTIVITY, rpc.AccessKey, s.receiveActivity)
 	handleChange(s, protocol.Method_CREATE_BUCKET, rpc.AccessKey, func(d *draft, request *protocol.CreateBucketRequest) error {
 		return d.createBucket(request, s.options.WallClock().UnixMilli())
 	})

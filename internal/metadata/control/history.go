@@ -24,6 +24,8 @@ type history struct {
 type intervalTotals struct {
 	commitCount, lookupCount, repairedBytes, reclaimedBytes uint64
 	commitLatencies, lookupLatencies                        histogram.Histogram
+	// clients is nil until a client reports.
+	clients *clientTotals
 }
 
 // computeIncrease returns how far a counter advanced. A counter that decreased was reset to 0.
@@ -92,9 +94,12 @@ func (h *history) sample(observed *observation, wallTime time.Time) {
 		LookupP99Us:             uint64(totals.lookupLatencies.GetQuantileUs(0.99)),
 		RepairedBytesPerSecond:  float64(totals.repairedBytes) / seconds,
 		ReclaimedBytesPerSecond: float64(totals.reclaimedBytes) / seconds,
+		Clients:                 totals.clients.buildSample(seconds),
+		IsCountIncomplete:       len(observed.groupReports) < observed.groupCount,
 	}
 	for _, report := range observed.groupReports {
 		sample.DegradedStripeCount += report.Repair.GetDegradedStripeCount()
+		sample.IsCountIncomplete = sample.IsCountIncomplete || report.Repair.GetIsCountIncomplete()
 	}
 	oldestUnixMs := wallTime.Add(-maxSampleCount * sampleInterval).UnixMilli()
 	kept := slices.Clone(h.samples[max(0, len(h.samples)-maxSampleCount+1):])

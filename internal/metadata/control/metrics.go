@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 
@@ -37,6 +38,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		return
 	}
 	status := admin.Summarize(clusterStatus)
+	clients := cmp.Or(status.Clients, new(admin.ClientActivity))
 	for _, gauge := range []struct {
 		name, help string
 		value      float64
@@ -57,6 +59,12 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		{"read_only_shards", "Shards whose ID horizon is in the future.", float64(status.ReadOnlyShardCount)},
 		{"unconfirmed_recovery_shards", "Recovered shards that delete no fragment until an operator confirms.",
 			float64(status.UnconfirmedRecoveryShardCount)},
+		{"client_operations_per_second", "Operations that clients report.", clients.OperationsPerSecond},
+		{"client_failures_per_second", "Operations that the cluster made fail.", clients.FailuresPerSecond},
+		{"client_written_bytes_per_second", "Object data that clients write.", clients.WrittenBytesPerSecond},
+		{"client_read_bytes_per_second", "Object data that clients read.", clients.ReadBytesPerSecond},
+		{"client_put_p99_seconds", "Latency of puts of up to 1 MiB.", cmp.Or(clients.PutP99Ms/1000, math.NaN())},
+		{"client_get_p99_seconds", "Time to the first byte of a get.", cmp.Or(clients.GetP99Ms/1000, math.NaN())},
 		{"nodes", "Nodes that are not removed.", float64(len(status.Nodes))},
 		{"down_nodes", "Nodes whose heartbeats have stopped.", float64(status.DownNodeCount)},
 		{"planned_down_nodes", "Nodes that are down and in maintenance.", float64(status.PlannedDownNodeCount)},

@@ -55,7 +55,7 @@ func TestLeaderExportsEveryMetricOfTheAlertRules(t *testing.T) {
 	})
 	rules, err := os.ReadFile("../../../deploy/alerts.yml")
 	require.NoError(t, err)
-	matches := regexp.MustCompile(`\((cpstore_\w+)`).FindAllSubmatch(rules, -1)
+	matches := regexp.MustCompile(`\((cpstore_cluster_\w+)`).FindAllSubmatch(rules, -1)
 	require.NotEmpty(t, matches)
 	for _, match := range matches {
 		require.Contains(t, values, string(match[1]))

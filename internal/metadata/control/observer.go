@@ -136,6 +136,7 @@ func newObservation() *observation {
 // indexReports rebuilds the report indexes from the fresh heartbeats. Of two reports on a group, the higher term wins.
 func (o *observation) indexReports(view *clustermap.View) {
 	o.diskReports, o.groupReports, o.leaderNodeIDs = map[uint32]*protocol.DiskReport{}, map[uint32]*protocol.GroupReport{}, map[uint32]uint32{}
+	o.groupCount = len(view.Groups())
 	for nodeID, node := range o.nodes {
 		for _, report := range node.heartbeat.GetDisks() {
 			if view.Disk(report.DiskId).GetNodeId() == nodeID {

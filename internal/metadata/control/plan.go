@@ -35,6 +35,8 @@ type observation struct {
 	isSpaceUpdateDue bool
 	load             loadObservation
 	slowNodeIDs      map[uint32]bool
+	// groupCount is the size of groupReports when every group has a leader.
+	groupCount int
 }
 
 type nodeObservation struct {

@@ -3,30 +3,28 @@ package control
 import (
 	"context"
 	"slices"
-	"sync"
-	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
-
-// pollTimeout is how long a status request waits for a server before it discards the server's heartbeat.
-const pollTimeout = time.Second
 
 func (s *Service) getStatus(ctx context.Context, _ *rpc.Call, _ *protocol.Empty) (rpc.Message, error) {
 	view, err := s.readView(ctx)
 	if err != nil {
 		return nil, err
 	}
-	heartbeats := s.pollServers(ctx, view)
+	// The periodic heartbeats would hide a server that was killed or emptied a moment ago.
+	upNodes := slices.DeleteFunc(slices.Clone(view.Nodes()), (*protocol.Node).GetIsDown)
+	results := admin.PollServers(ctx, s.options.Router.Pool(), upNodes)
 	view, term, err := s.getLeaderView()
 	if err != nil {
 		return nil, err
 	}
 	observed := s.observer.observe(view, term)
-	for nodeID, heartbeat := range heartbeats {
-		observed.nodes[nodeID] = nodeObservation{silence: observed.nodes[nodeID].silence, heartbeat: heartbeat}
+	for nodeID, result := range results {
+		observed.nodes[nodeID] = nodeObservation{silence: observed.nodes[nodeID].silence, heartbeat: result.Heartbeat}
 	}
 	observed.indexReports(view)
 	status := buildStatus(view, observed)
@@ -34,51 +32,16 @@ func (s *Service) getStatus(ctx context.Context, _ *rpc.Call, _ *protocol.Empty)
 	return status, nil
 }
 
-// pollServers returns each metadata and storage server's present heartbeat, or nil if it has none. The periodic
-// heartbeats would hide a server that was killed or emptied a moment ago.
-func (s *Service) pollServers(ctx context.Context, view *clustermap.View) map[uint32]*protocol.HeartbeatRequest {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	heartbeats := map[uint32]*protocol.HeartbeatRequest{}
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for _, node := range view.Nodes() {
-		if node.Role == protocol.Role_ROLE_GATEWAY || node.State == stateRemoved || node.IsDown {
-			continue
-		}
-		calls.Go(func() {
-			heartbeat := new(protocol.HeartbeatRequest)
-			_, err := s.options.Router.Pool().Call(ctx, node.Address, rpc.Request{Method: protocol.Method_GET_HEARTBEAT, Message: new(protocol.Empty), Response: heartbeat})
-			if err != nil || heartbeat.NodeId != node.Id {
-				heartbeat = nil
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			heartbeats[node.Id] = heartbeat
-		})
-	}
-	calls.Wait()
-	return heartbeats
-}
-
 func buildStatus(view *clustermap.View, observed *observation) *protocol.ClusterStatus {
 	status := &protocol.ClusterStatus{Map: view.Delta(0)}
 	status.Map.Buckets, status.Map.Keys = nil, nil
 	for _, node := range view.Nodes() {
 		state := observed.nodes[node.Id]
-		status.Nodes = append(status.Nodes, &protocol.NodeStatus{
-			NodeId:         node.Id,
-			HeartbeatAgeMs: uint64(state.silence.Milliseconds()),
-			ClockSkewMs:    observed.clockSkewsMs[node.Id],
-			Disks:          state.heartbeat.GetDisks(),
-			Activity:       state.heartbeat.GetActivity(),
-			Divergences:    state.heartbeat.GetDivergences(),
-			IsDown:         node.IsDown || node.Role == protocol.Role_ROLE_METADATA && state.heartbeat == nil,
-
-			RecommendedSysctls: state.heartbeat.GetRecommendedSysctls(),
-			Version:            state.heartbeat.GetVersion(),
-			MetadataSpace:      state.heartbeat.GetMetadataSpace(),
-		})
+		reported := admin.ConvertHeartbeat(node.Id, state.heartbeat)
+		reported.HeartbeatAgeMs = uint64(state.silence.Milliseconds())
+		reported.ClockSkewMs = observed.clockSkewsMs[node.Id]
+		reported.IsDown = node.IsDown || ((node.Role == protocol.Role_ROLE_METADATA) && (state.heartbeat == nil))
+		status.Nodes = append(status.Nodes, reported)
 	}
 	for _, group := range view.Groups() {
 		isUnderReplicated := !isFullyReplicated(view, group, observed)

@@ -24,6 +24,8 @@ type stripeSummary struct {
 	// referencedDisks hold a fragment, or a replaced copy that readers may still use.
 	referencedDisks diskSet
 	suspectDisks    diskSet
+	// fragmentCounts counts the fragments of the scanned stripes by disk ID, without the replaced copies.
+	fragmentCounts map[uint32]uint64
 	// hasUnansweredDisk means that a suspect disk did not say which fragments it has.
 	hasUnansweredDisk bool
 	hasExcessFragment bool
@@ -83,6 +85,10 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 		report.DegradedStripeCount = summary.degradedCount
 		report.UnreadableStripeCount = summary.unreadableCount
 		report.DrainedDiskIds = drainedDiskIDs
+		report.UnmovedFragmentCounts = map[uint32]uint64{}
+		for _, diskID := range drainingDiskIDs {
+			report.UnmovedFragmentCounts[diskID] = summary.fragmentCounts[diskID]
+		}
 		report.CountEpoch = topology.view.Epoch()
 		report.IsCountIncomplete = l.isCountStale || summary.hasUnansweredDisk
 		report.UnreachableDisksHash = topology.view.HashUnreachableDisks()
@@ -130,6 +136,7 @@ func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDi
 // summarizeStripes also clears the suspicion of each disk that has all its fragments.
 func (l *leader) summarizeStripes(ctx context.Context, topology *topology) (*stripeSummary, error) {
 	summary := &stripeSummary{priorities: map[int]bool{}, referencedDisks: diskSet{}, suspectDisks: diskSet{}}
+	summary.fragmentCounts = map[uint32]uint64{}
 	scope := checkScope{disks: l.takeReachableSuspects()}
 	selection := stripeSelection{disks: topology.selectAffectedDisks(scope.disks)}
 	if len(selection.disks) == 0 {
@@ -187,6 +194,9 @@ func (l *leader) recordDamage(inspections []inspection) {
 func (s *stripeSummary) addEstimate(estimate healthEstimate, references []shard.DiskReference) {
 	for _, reference := range references {
 		s.referencedDisks[reference.DiskID] = true
+		if !reference.IsRetired {
+			s.fragmentCounts[reference.DiskID]++
+		}
 	}
 	s.degradedCount += uint64(estimate.unavailableCount)
 	if estimate.priority != priorityNone {
@@ -199,6 +209,9 @@ func (s *stripeSummary) addStripe(health stripeHealth, record shard.StripeRecord
 		for _, diskID := range diskIDs {
 			s.referencedDisks[diskID] = true
 		}
+	}
+	for _, diskID := range record.Stripe.DiskIds {
+		s.fragmentCounts[diskID]++
 	}
 	s.addHealth(health)
 	s.hasExcessFragment = s.hasExcessFragment || health.excess != 0

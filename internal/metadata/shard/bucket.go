@@ -3,6 +3,8 @@ package shard
 import (
 	"encoding/binary"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -28,6 +30,15 @@ func (s *Shard) GetHighestBucketID() (highestID uint32) {
 		highestID = max(highestID, bucketID)
 	}
 	return highestID
+}
+
+// ReadBucketRow returns a bucket's counters in this shard. The row is empty if the shard has none.
+func (s *Shard) ReadBucketRow(db *pebble.DB, bucketID uint32) (*row.Bucket, error) {
+	return runQueryOn(s, reader{keyspace: s.keyPrefix, source: db}, func(r *reader) (*row.Bucket, error) {
+		bucket := &row.Bucket{}
+		r.getRow(r.makeKey(tableBuckets).addUint32(bucketID), bucket)
+		return bucket, nil
+	})
 }
 
 // updateBucket applies change to a bucket's row.

@@ -3,6 +3,9 @@ package statuspage
 import (
 	"context"
 	"fmt"
+	"html"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,42 +16,73 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// TestPageInChromium also saves a screenshot of each cluster size, which `go test -artifacts` keeps.
-func TestPageInChromium(t *testing.T) {
+// loadInChromium returns the DOM at url. It also saves a screenshot, which `go test -artifacts` keeps.
+func loadInChromium(t *testing.T, url, windowSize string) string {
 	chromium, err := exec.LookPath("chromium")
-	if err != nil || testing.Short() {
+	if (err != nil) || testing.Short() {
 		t.Skip("requires chromium on PATH, and no -short")
 	}
+	screenshotPath := filepath.Join(t.ArtifactDir(), "status.png")
+	arguments := []string{
+		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
+		"--disable-component-update", "--disable-sync", "--hide-scrollbars", "--user-data-dir=" + t.TempDir(),
+		"--window-size=" + windowSize, "--screenshot=" + screenshotPath, "--dump-dom",
+	}
+	if os.Geteuid() == 0 {
+		arguments = append(arguments, "--no-sandbox")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, chromium, append(arguments, url)...).Output()
+	require.NoError(t, err)
+	require.FileExists(t, screenshotPath)
+	return string(output)
+}
+
+// phoneFrame measures a page in a frame, because Chromium's window cannot be that narrow.
+const phoneFrame = `<body style="margin: 0"><iframe width="390" height="4000" style="border: 0" srcdoc="%s" onload="
+	const page = this.contentDocument;
+	const wrappedCells = [...page.querySelectorAll('th, td:not(.text)')].filter(cell => {
+		const range = page.createRange();
+		range.selectNodeContents(cell);
+		return range.getBoundingClientRect().height > 30;
+	});
+	document.title = page.documentElement.scrollWidth + ' px, ' + wrappedCells.length + ' wrapped cells';
+"></iframe>`
+
+// CheckPhoneLayout requires that page fits a width of 390 px, and that no name or number in its tables wraps.
+func CheckPhoneLayout(t *testing.T, page string) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, phoneFrame, html.EscapeString(page))
+	}))
+	defer server.Close()
+	head, _, _ := strings.Cut(loadInChromium(t, server.URL, "500,4100"), "</head>")
+	require.Contains(t, head, "<title>390 px, 0 wrapped cells</title>")
+}
+
+func TestLargeClusterFitsAPhone(t *testing.T) {
+	_, page := fetchPage(t, startPage(t, newTestStatus(240, 9, 256), nil), http.MethodGet, "admin", testSecret)
+	CheckPhoneLayout(t, page)
+}
+
+func TestPageInChromium(t *testing.T) {
 	for _, size := range []struct {
 		storageCount, metadataCount int
 		shardCount                  uint32
 	}{{8, 3, 16}, {240, 9, 256}} {
 		t.Run(fmt.Sprint(size.storageCount, " servers"), func(t *testing.T) {
 			page := startPage(t, newTestStatus(size.storageCount, size.metadataCount, size.shardCount), nil)
-			screenshotPath := filepath.Join(t.ArtifactDir(), "status.png")
-			arguments := []string{
-				"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update", "--disable-sync",
-				"--user-data-dir=" + t.TempDir(), "--window-size=1400,2100", "--screenshot=" + screenshotPath, "--dump-dom",
-			}
-			if os.Geteuid() == 0 {
-				arguments = append(arguments, "--no-sandbox")
-			}
-			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-			defer cancel()
-			output, err := exec.CommandContext(ctx, chromium, append(arguments, "http://admin:"+testSecret+"@"+page.Listener.Addr().String())...).Output()
-			require.NoError(t, err)
-			require.FileExists(t, screenshotPath)
+			document := loadInChromium(t, "http://admin:"+testSecret+"@"+page.Listener.Addr().String(), "1400,2300")
 
 			// The serialized DOM escapes text nodes, so names that became elements would not match.
-			document := string(output)
-			require.Contains(t, document, "<title>cpstore status</title>")
+			require.Contains(t, document, "<title>outage: cpstore status</title>")
 			require.Contains(t, document, `<td>&lt;script&gt;document.title="injected"&lt;/script&gt;</td>`)
 			require.Contains(t, document, `<td>"&gt;&lt;img src=x id=injected&gt;</td>`)
 			require.NotContains(t, document, `<img src="x"`)
 			require.NotContains(t, document, "<script")
 			require.Equal(t, size.storageCount, strings.Count(document, `<a href="#node-`))
 			require.Equal(t, int(size.shardCount), strings.Count(document, `title="shard `))
-			require.Equal(t, 9, strings.Count(document, "<polyline "))
+			require.Equal(t, 14, strings.Count(document, `<path class="line `))
 		})
 	}
 }

@@ -67,6 +67,10 @@ func newTestStatus(storageCount, metadataCount int, shardCount uint32) *protocol
 		load := float64(storageCount) * (1 + math.Sin(float64(index)/9)/5)
 		status.History = append(status.History, &protocol.ActivitySample{
 			UnixMs: int64(index) * 5000, CommitsPerSecond: 160 * load, LookupsPerSecond: 600 * load, CommitP50Us: 2048, CommitP99Us: 8192 << (index / 60 % 2), LookupP50Us: 256, LookupP99Us: 1024,
+			Clients: &protocol.ClientSample{
+				OperationsPerSecond: 760 * load, WrittenBytesPerSecond: 1e7 * load, ReadBytesPerSecond: 4e7 * load,
+				PutP50Us: 3100, PutP99Us: 9000, GetP50Us: 900, GetP99Us: 2500,
+			},
 			RepairedBytesPerSecond: float64(min(index/60, 1)) * 5e7 * load, ReclaimedBytesPerSecond: 1e7 * load, DegradedStripeCount: uint64(min(index/60, 1) * (590 - index) * int(shardCount)),
 		})
 	}

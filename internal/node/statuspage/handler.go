@@ -1,4 +1,5 @@
-// Package statuspage serves a read-only HTML page of a cluster's state. The page has no script and loads no other resource.
+// Package statuspage serves a read-only HTML page of a cluster's state.
+// The page has no script and loads no other resource.
 package statuspage
 
 import (
@@ -12,7 +13,13 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 )
 
-const statusTimeout = 5 * time.Second
+const (
+	statusTimeout = 5 * time.Second
+	queryTimeout  = 2 * time.Second
+	// refreshSeconds is sent with errors too, so that an open page recovers with the cluster.
+	refreshSeconds        = "15"
+	contentSecurityPolicy = "default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; frame-ancestors 'none'"
+)
 
 // NewHandler returns the page, behind RequireAdmin. router must hold the node credential.
 func NewHandler(router *routing.Router) http.Handler {
@@ -22,21 +29,29 @@ func NewHandler(router *routing.Router) http.Handler {
 			http.Error(writer, "the status page is read-only", http.StatusMethodNotAllowed)
 			return
 		}
-		ctx, cancel := context.WithTimeout(request.Context(), statusTimeout)
-		defer cancel()
-		status, err := admin.GetStatus(ctx, router)
-		if err != nil {
-			http.Error(writer, "the control group's leader did not answer: "+err.Error(), http.StatusServiceUnavailable)
+		writer.Header().Set("Refresh", refreshSeconds)
+		writer.Header().Set("Cache-Control", "no-store")
+		status, statusErr := admin.DiagnoseCluster(request.Context(), router, admin.ShortLeaderWait, statusTimeout)
+		if status == nil {
+			http.Error(writer, "cannot read the cluster's status: "+statusErr.Error(), http.StatusServiceUnavailable)
 			return
 		}
+		content := buildPage(status, router.View().Keys())
+		content.LeaderError = statusErr
+		ctx, cancel := context.WithTimeout(request.Context(), queryTimeout)
+		defer cancel()
+		content.Search = runSearch(ctx, router, status, request.URL.Query().Get("find"))
 		var body bytes.Buffer
-		if err := pageTemplate.Execute(&body, buildPage(status, router.View().Keys())); err != nil {
+		err := pageTemplate.Execute(&body, content)
+		if err != nil {
 			http.Error(writer, err.Error(), http.StatusInternalServerError)
 			return
 		}
 		writer.Header().Set("Content-Type", "text/html; charset=utf-8")
-		writer.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'")
-		writer.Header().Set("Cache-Control", "no-store")
+		writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
+		if status.IsPartial {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
 		_, _ = body.WriteTo(writer)
 	}))
 }
@@ -47,19 +62,19 @@ func RequireAdmin(router *routing.Router, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		view := router.View()
 		if view == nil {
+			writer.Header().Set("Refresh", refreshSeconds)
 			http.Error(writer, "this node has no cluster map yet", http.StatusServiceUnavailable)
 			return
 		}
 		keyID, secret, _ := request.BasicAuth()
 		key := view.Key(keyID)
-		switch {
-		case key.GetSecret() == "" || key.IsRevoked || subtle.ConstantTimeCompare([]byte(secret), []byte(key.Secret)) != 1:
+		isSecretEqual := subtle.ConstantTimeCompare([]byte(secret), []byte(key.GetSecret())) == 1
+		if (key.GetSecret() == "") || key.IsRevoked || !key.IsAdmin || !isSecretEqual {
+			// A browser prompts again only after 401. After 403 it would keep sending the same key.
 			writer.Header().Set("WWW-Authenticate", `Basic realm="cpstore", charset="UTF-8"`)
 			http.Error(writer, "log in with an administrator's access key ID and secret", http.StatusUnauthorized)
-		case !key.IsAdmin:
-			http.Error(writer, "this page requires an administrator key", http.StatusForbidden)
-		default:
-			next.ServeHTTP(writer, request)
+			return
 		}
+		next.ServeHTTP(writer, request)
 	})
 }

@@ -37,7 +37,7 @@ func TestOnlyAdministratorsMayReadThePage(t *testing.T) {
 		{http.MethodGet, "unknown", "", http.StatusUnauthorized},
 		{http.MethodGet, "revoked", "", http.StatusUnauthorized},
 		{http.MethodGet, protocol.NodeKeyID, testSecret, http.StatusUnauthorized},
-		{http.MethodGet, "reader", testSecret, http.StatusForbidden},
+		{http.MethodGet, "reader", testSecret, http.StatusUnauthorized},
 		{http.MethodPost, "admin", testSecret, http.StatusMethodNotAllowed},
 	} {
 		statusCode, body := fetchPage(t, page, test.method, test.keyID, test.secret)
@@ -50,7 +50,8 @@ func TestPageShowsTheClusterState(t *testing.T) {
 	statusCode, body := fetchPage(t, startPage(t, newTestStatus(8, 3, 16), nil), http.MethodGet, "admin", testSecret)
 	require.Equal(t, http.StatusOK, statusCode)
 	for _, expected := range []string{
-		">9 of 11<", ">6,150&#43;<", ">15,000,000<", "6 of 16 shards done", "silent for at least 11m40s",
+		">9 of 11<", ">6,150&#43;<", ">15,000,000 in the shards with a leader<",
+		"waiting for 1 shards without a leader", "silent for at least 11m40s",
 		"shard 1: no leader", "results: read write",
 	} {
 		require.Contains(t, body, expected)
@@ -87,4 +88,15 @@ func TestControlFailureIsReported(t *testing.T) {
 	statusCode, body := fetchPage(t, page, http.MethodGet, "admin", testSecret)
 	require.Equal(t, http.StatusServiceUnavailable, statusCode)
 	require.Contains(t, body, "injected failure")
+}
+
+func TestSharedFileSystemCountsOnce(t *testing.T) {
+	status := newTestStatus(8, 3, 16)
+	for _, disk := range status.Map.Disks {
+		disk.MountPoint = "/mnt"
+	}
+	_, body := fetchPage(t, startPage(t, status, nil), http.MethodGet, "admin", testSecret)
+	// Six active servers have 16 TiB each.
+	require.Contains(t, body, "free of 96 TiB")
+	require.Contains(t, body, "of 96 TiB used")
 }

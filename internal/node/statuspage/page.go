@@ -19,15 +19,27 @@ import (
 var pageSource string
 
 var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
-	"formatBytes":   humanize.IBytes,
-	"formatAge":     func(ageMs uint64) time.Duration { return time.Duration(ageMs/1000) * time.Second },
-	"formatCount":   func(count uint64) string { return humanize.Comma(int64(count)) },
-	"formatPercent": func(ratio float64) string { return fmt.Sprintf("%.0f%%", 100*ratio) },
+	"formatBytes":    humanize.IBytes,
+	"formatLatency":  admin.FormatLatency,
+	"formatNumber":   formatNumber,
+	"formatByteRate": formatByteRate,
+	"formatAge":      func(ageMs uint64) time.Duration { return time.Duration(ageMs/1000) * time.Second },
+	"formatCount":    func(count uint64) string { return humanize.Comma(int64(count)) },
+	"formatPercent":  func(ratio float64) string { return fmt.Sprintf("%.0f%%", 100*ratio) },
 }).Parse(pageSource))
 
 // page is the template's input. It holds no secret.
 type page struct {
 	*admin.Status
+	// LeaderError is set if Status.IsPartial is.
+	LeaderError error
+	Time        string
+	Search      search
+	// DiskCounts counts each disk once, by condition. A disk that only its server's silence affects is "down".
+	DiskCounts map[string]int
+	DiskCount  int
+	// Conditions holds server.Condition by node name.
+	Conditions  map[string]string
 	Settings    *protocol.Settings
 	UpNodeCount int
 	UsedRatio   float64
@@ -49,7 +61,8 @@ type rack struct {
 type server struct {
 	admin.NodeStatus
 	space
-	// Condition is "ok", "down", "lost", "draining" or "disk-fault". It is also a CSS class.
+	// Condition is "ok", "down", "lost", "draining", "maintenance", "disk-fault" or "unknown".
+	// It is also a CSS class.
 	Condition string
 	// Hue identifies a metadata server in the shard grid.
 	Hue int
@@ -58,14 +71,21 @@ type server struct {
 // space sums the active disks.
 type space struct {
 	CapacityBytes, FreeBytes, StoredBytes uint64
+	fileSystems                           admin.FileSystemSet
 }
 
 // UsedRatio is called by the template.
 func (s space) UsedRatio() float64 { return admin.ComputeUsedRatio(s.CapacityBytes, s.FreeBytes) }
 
-func (s *space) add(disk admin.DiskStatus) {
-	s.CapacityBytes += disk.CapacityBytes
-	s.FreeBytes += disk.FreeBytes
+func (s *space) addDisk(disk admin.DiskStatus) {
+	if s.fileSystems == nil {
+		s.fileSystems = admin.FileSystemSet{}
+	}
+	isFirst := s.fileSystems.AddDisk(disk)
+	if isFirst {
+		s.CapacityBytes += disk.CapacityBytes
+		s.FreeBytes += disk.FreeBytes
+	}
 	s.StoredBytes += disk.StoredBytes
 }
 
@@ -86,6 +106,9 @@ type shard struct {
 func buildPage(status *admin.Status, keys []*protocol.AccessKey) *page {
 	p := &page{
 		Status:      status,
+		Time:        time.Now().UTC().Format("2006-01-02 15:04:05 MST"),
+		DiskCounts:  map[string]int{},
+		Conditions:  map[string]string{},
 		UpNodeCount: len(status.Nodes) - status.DownNodeCount,
 		Settings:    status.Details.Map.Settings,
 		UsedRatio:   admin.ComputeUsedRatio(status.Capacity.TotalBytes, status.Capacity.FreeBytes),
@@ -93,9 +116,14 @@ func buildPage(status *admin.Status, keys []*protocol.AccessKey) *page {
 	}
 	racks, servers := map[string]*rack{}, map[uint32]*server{}
 	for _, node := range status.Nodes {
-		// Steps of the golden angle keep successive hues far apart, for any number of servers.
-		entry := &server{NodeStatus: node, Condition: classifyNode(node), Hue: (73 + 137*int(node.ID)) % 360}
+		entry := &server{NodeStatus: node, Condition: classifyNode(node), Hue: computeHue(node.ID)}
+		if status.IsPartial && (node.Role == "gateway") {
+			entry.Condition = "unknown"
+			p.UpNodeCount--
+		}
 		servers[node.ID] = entry
+		p.Conditions[node.Name] = entry.Condition
+		p.countDisks(node)
 		p.addProblems(*entry)
 		if node.Role != "storage" {
 			p.Servers = append(p.Servers, *entry)
@@ -109,8 +137,8 @@ func buildPage(status *admin.Status, keys []*protocol.AccessKey) *page {
 		racks[rackName] = cmp.Or(racks[rackName], &rack{Name: rackName})
 		for _, disk := range node.Disks {
 			if disk.State == "active" {
-				entry.add(disk)
-				racks[rackName].add(disk)
+				entry.addDisk(disk)
+				racks[rackName].addDisk(disk)
 			}
 		}
 		racks[rackName].Servers = append(racks[rackName].Servers, *entry)
@@ -133,38 +161,46 @@ func buildPage(status *admin.Status, keys []*protocol.AccessKey) *page {
 	return p
 }
 
+// computeHue returns a hue from green to violet, since red and amber mark faults. Steps of the golden
+// ratio keep successive hues far apart, for any number of servers.
+func computeHue(nodeID uint32) int { return 110 + (105*int(nodeID))%171 }
+
 func classifyNode(node admin.NodeStatus) string {
 	switch {
 	case node.State != "active":
 		return node.State
+	case !node.MaintenanceEnd.IsZero():
+		return "maintenance"
 	case node.IsDown:
 		return "down"
-	case slices.ContainsFunc(node.Disks, func(disk admin.DiskStatus) bool { return classifyDisk(disk) == "offline" || disk.State == "lost" }):
+	case node.HasFailedDisk():
 		return "disk-fault"
 	}
 	return "ok"
 }
 
-func classifyDisk(disk admin.DiskStatus) string {
-	switch {
-	case disk.State != "active":
-		return disk.State
-	case disk.IsOffline:
-		return "offline"
+func (p *page) countDisks(node admin.NodeStatus) {
+	for _, disk := range node.Disks {
+		condition := disk.GetCondition()
+		if (condition == "ok") && node.IsDown {
+			condition = "down"
+		}
+		p.DiskCounts[condition]++
+		p.DiskCount++
 	}
-	return "ok"
 }
 
-// addProblems omits the disks of a lost node, which are all lost.
+// addProblems omits drains, which have their own table, and the disks of a lost node, which are all lost.
 func (p *page) addProblems(entry server) {
-	if entry.Condition != "ok" && entry.Condition != "disk-fault" {
+	if slices.Contains([]string{"down", "lost", "maintenance"}, entry.Condition) {
 		p.Problems = append(p.Problems, problem{Server: entry, Condition: entry.Condition})
 	}
 	if entry.DescribeClockSkew() != "" {
 		p.Problems = append(p.Problems, problem{Server: entry, Condition: "clock-skew"})
 	}
 	for _, disk := range entry.Disks {
-		if condition := classifyDisk(disk); condition != "ok" && (condition != "lost" || entry.State != "lost") {
+		condition := disk.GetCondition()
+		if !slices.Contains([]string{"ok", "draining", entry.State}, condition) {
 			p.Problems = append(p.Problems, problem{Server: entry, Disk: &disk, Condition: condition})
 		}
 	}

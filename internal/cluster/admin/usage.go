@@ -1,0 +1,58 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// BucketUsage counts the current versions in a bucket, without parity.
+type BucketUsage struct {
+	Name                     string
+	ObjectCount, ObjectBytes uint64
+}
+
+// GetBucketUsage asks every shard for its counters of at most protocol.MaxListEntries buckets.
+func GetBucketUsage(ctx context.Context, router *routing.Router, buckets []*protocol.Bucket) ([]BucketUsage, error) {
+	if len(buckets) == 0 {
+		return nil, nil
+	}
+	var usages []BucketUsage
+	var bucketIDs, allShardIDs []uint32
+	for _, bucket := range buckets {
+		usages = append(usages, BucketUsage{Name: bucket.Name})
+		bucketIDs = append(bucketIDs, bucket.Id)
+	}
+	for shardID := range router.View().Settings().ShardCount {
+		allShardIDs = append(allShardIDs, shardID)
+	}
+	var mutex sync.Mutex
+	addUsage := func(ctx context.Context, address string, shardIDs []uint32) ([]*protocol.Redirect, error) {
+		message := &protocol.GetBucketUsageRequest{ShardIds: shardIDs, BucketIds: bucketIDs}
+		response := new(protocol.GetBucketUsageResponse)
+		request := rpc.Request{Method: protocol.Method_GET_BUCKET_USAGE, Message: message, Response: response}
+		_, err := router.Pool().Call(ctx, address, request)
+		if err != nil {
+			return nil, err
+		}
+		if (len(response.ObjectCounts) != len(usages)) || (len(response.ObjectBytes) != len(usages)) {
+			return nil, fmt.Errorf("%s did not report the usage of exactly %d buckets", address, len(usages))
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for index := range usages {
+			usages[index].ObjectCount += response.ObjectCounts[index]
+			usages[index].ObjectBytes += response.ObjectBytes[index]
+		}
+		return response.Redirects, nil
+	}
+	err := router.CallShards(ctx, allShardIDs, addUsage)
+	if err != nil {
+		return nil, err
+	}
+	return usages, nil
+}
