@@ -25,6 +25,11 @@ type activity struct {
 	writtenBytes, readBytes atomic.Uint64
 	putLatencies            latencyRecorder
 	getLatencies            latencyRecorder
+
+	// The remaining fields belong to the goroutine that set isReportScheduled, and then to the timer.
+
+	// Reports are due at multiples of the interval after startTime. A drifting phase would skip samples.
+	startTime time.Time
 	// These are the tracer's counters at the previous report.
 	reportedOperationCount, reportedFailureCount int64
 }
@@ -92,9 +97,14 @@ func (c *Client) scheduleActivityReport() {
 		return
 	}
 	wasScheduled := c.activity.isReportScheduled.Swap(true)
-	if !wasScheduled {
-		time.AfterFunc(activityReportInterval, c.sendActivityReport)
+	if wasScheduled {
+		return
 	}
+	if c.activity.startTime.IsZero() {
+		c.activity.startTime = time.Now()
+	}
+	phase := time.Since(c.activity.startTime) % activityReportInterval
+	time.AfterFunc(activityReportInterval-phase, c.sendActivityReport)
 }
 
 // sendActivityReport discards a report that it cannot deliver.

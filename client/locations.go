@@ -190,7 +190,7 @@ func (l *locations) executeRead(ctx context.Context, read plannedRead) ([]*buffe
 		hasRead := l.hasRead.Swap(true)
 		pieces, err := l.client.readExtent(ctx, read, !hasRead)
 		if err == nil {
-			l.recordRead(int(read.extent.Length), time.Since(startedAt), !hasRead)
+			l.recordRead(read.extent.Length, time.Since(startedAt), !hasRead)
 		}
 		if err = convertError(ctx, err, ErrUnavailable); !errors.Is(err, ErrUnreadable) && !errors.Is(err, ErrUnavailable) {
 			return pieces, err

@@ -168,6 +168,8 @@ func TestHistoryDerivesRatesFromCounters(t *testing.T) {
 		for _, sample := range samples {
 			expected := &protocol.ActivitySample{
 				UnixMs: sample.UnixMs, CommitsPerSecond: 100, CommitP50Us: 8, CommitP99Us: 32, RepairedBytesPerSecond: 5, ReclaimedBytesPerSecond: 7, DegradedStripeCount: 3,
+				// Only one of the shards reports.
+				IsCountIncomplete: true,
 			}
 			require.True(t, expected.EqualVT(sample), sample.String())
 		}

@@ -135,6 +135,22 @@ func TestPageShowsTheLatencyOfClients(t *testing.T) {
 	})
 }
 
+func TestEverySampleHasAReportOfASteadyClient(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) string {
+		for range 30 {
+			require.NoError(t, f.putObject("steady"))
+			time.Sleep(2 * time.Second)
+		}
+		status, err := f.GetStatus()
+		require.NoError(t, err)
+		samples := status.Details.History
+		for _, sample := range samples[len(samples)-10:] {
+			require.Positive(t, sample.Clients.GetOperationsPerSecond())
+		}
+		return f.requirePage("/", http.StatusOK, "<h2>healthy")
+	})
+}
+
 func TestPageWithoutThreeStorageServers(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) string {
 		for _, node := range f.ListNodes(config.RoleStorage)[:3] {
