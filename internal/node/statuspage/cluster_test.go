@@ -46,7 +46,6 @@ func runInCluster(t *testing.T, test func(t *testing.T, f *fixture) (page string
 			options.StorageCount = 8
 			options.Settings.ShardCount = 3
 			options.Settings.ReadLease.Duration = time.Minute
-			options.Settings.RepairRate = 64 << 10
 		})
 		nodeConfig := config.Client(cluster.NewClientConfig("page"))
 		nodeConfig.AccessKey = protocol.NodeKeyID
@@ -174,7 +173,14 @@ func TestPageFollowsADrain(t *testing.T) {
 				return err
 			})
 		}
+		// Without slow links, the copy would take no simulated time.
+		for _, source := range f.ListNodes(config.RoleStorage) {
+			for _, target := range f.ListNodes(config.RoleStorage) {
+				f.Network.SetBandwidth(source.Config.Name, target.Config.Name, 64<<10)
+			}
+		}
 		require.NoError(t, admin.DrainNode(t.Context(), f.router, "storage-1"))
+		time.Sleep(500 * time.Millisecond)
 		waitForDrain(func(drain admin.DrainProgress) bool {
 			return (drain.RemainingBytes > 0) && (drain.RemainingBytes == drain.RemainingFragmentCount*objectBytes/4)
 		})
