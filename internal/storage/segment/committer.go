@@ -48,8 +48,6 @@ type committer struct {
 	indexByID   map[protocol.FragmentID]int
 }
 
-var zeros = make([]byte, 1<<20)
-
 func newCommitter(store *Store) *committer {
 	return &committer{store: store, indexByID: map[protocol.FragmentID]int{}}
 }
@@ -155,12 +153,6 @@ func (c *committer) writeDurably(offset int64) error {
 	defer c.store.activeSyncCount.Add(-1)
 	startTime := time.Now()
 	err := c.file.appendVector(c.vector, offset)
-	if experiment == "zero" && err == nil {
-		end := getOffset(c.records[len(c.records)-1].getEndPage())
-		if size, _ := c.file.GetSize(); size == end {
-			err = c.file.WriteVectorAt([][]byte{zeros}, end)
-		}
-	}
 	c.timing.writeDuration = time.Since(startTime)
 	isFull := filesystem.IsFull(err)
 	if err == nil {

@@ -28,12 +28,12 @@ type staging struct {
 	batch
 	transfer *Transfer
 	// stripe.DiskIds[i] is 0 until fragment i is durable.
-	stripe                 *protocol.Stripe
-	fragments              [][]byte
-	tables                 []byte
-	parityCount            int
-	missingCount           int
-	hedgeCount, spareCount int
+	stripe       *protocol.Stripe
+	fragments    [][]byte
+	tables       []byte
+	parityCount  int
+	missingCount int
+	hedgeCount   int
 	// class is preferred for the remaining writes.
 	class protocol.DiskClass
 
@@ -53,17 +53,12 @@ type staging struct {
 func (t *Transfer) Stage(ctx context.Context, attemptID protocol.AttemptID, data []byte) (*protocol.Stripe, error) {
 	settings := t.router.View().Settings()
 	dataCount, parityCount := erasure.ChooseDataFragmentCount(len(data), settings), int(settings.ParityFragmentCount)
-	spareCount := 0
-	if experiment == "spare" && dataCount < int(settings.DataFragmentCount) {
-		spareCount = 1
-	}
-	parityCount += spareCount
 	span := tracing.StartSpan(ctx, "encode")
 	fragments, tables, scratch := encodeStripe(attemptID, data, dataCount, parityCount)
 	span.End()
 	defer scratch.Release()
 
-	s := &staging{transfer: t, fragments: fragments, parityCount: parityCount, missingCount: len(fragments), spareCount: spareCount}
+	s := &staging{transfer: t, fragments: fragments, parityCount: parityCount, missingCount: len(fragments)}
 	s.class = placement.ChooseClass(len(fragments[0]))
 	s.stripe = &protocol.Stripe{
 		AttemptId:         attemptID[:],
@@ -88,16 +83,6 @@ func (t *Transfer) Stage(ctx context.Context, attemptID protocol.AttemptID, data
 	return s.stripe, nil
 }
 
-func (s *staging) assignSpareDisk() bool {
-	for _, write := range s.calls {
-		if write.isInFlight && (s.stripe.DiskIds[write.fragmentIndex] == 0) && write.pending != nil && write.pending.IsWritten() {
-			s.stripe.DiskIds[write.fragmentIndex] = write.diskID
-			return true
-		}
-	}
-	return false
-}
-
 func (s *staging) getTableSize() int {
 	return checksum.CountBlocks(len(s.fragments[0])) * checksum.EntrySize
 }
@@ -117,10 +102,10 @@ func (s *staging) run(ctx context.Context) error {
 		if retryDelay := time.Until(s.retryAt); retryDelay > 0 {
 			maxDelay = min(maxDelay, retryDelay)
 		}
-		for _, completed := range s.wait(ctx, max(s.missingCount-s.spareCount, 1), maxDelay) {
+		for _, completed := range s.wait(ctx, s.missingCount, maxDelay) {
 			s.recordCall(completed)
 		}
-		if (s.missingCount == 0) || ((s.missingCount == s.spareCount) && s.assignSpareDisk()) {
+		if s.missingCount == 0 {
 			return nil
 		}
 		if s.refusalCount > s.parityCount {
