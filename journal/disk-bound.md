@@ -50,3 +50,41 @@ The small operations' p99 in ms, as put; get. None of these is a result by the m
 
 On five cores the gets suffer as much as the puts, although they share neither a connection nor a committer with large transfers. So the
 likely cause there is that one large transfer occupies every core.
+
+## The bound is a burst allowance
+
+Measured for v0.3.0 on 32 idle cores, before its changes to admission. `fio` (8 jobs, synced writes of 1 MiB, 25 s) alternated three times with
+`scripts/bench-local.sh /var/tmp --workload peak --processes 8 --warmup 6s --keep`, and the device was sampled every 2 s.
+
+| Written, MiB/s | At first | Afterwards | Whole run |
+|---|---|---|---|
+| `fio` | 2,000–2,350, for about 13 GiB | 440–540 | 863–882 |
+| `peak` | mostly 850–1,000 | 380–460 | 21,517 (20,005–24,194) ops/s at 665–672 µs/op |
+
+So `peak` gets about 85% of the rate that the disk sustains, and under half of its burst rate. During the burst it keeps over 20 cores busy.
+
+| Three alternated runs of 30 s | ops/s | CPU µs/op | Put p99, ms | Get p99, ms |
+|---|---|---|---|---|
+| SeaweedFS, its best case | 5,910 (5,503–5,910) | 2,856–2,879 | 508–635 | 15 |
+| cpstore | 21,498 (17,116–23,036) | 680–735 | 96–108 | 8–11 |
+| cpstore through S3 | 22,790 (19,147–24,184) | 954–978 | 93–104 | 16–19 |
+
+```sh
+bin/compare --dir /var/tmp --warmup 8s --stores seaweedfs --rows peak-new-keys --keys 5000
+bin/compare --dir /var/tmp --warmup 8s --stores cpstore,cpstore-s3 --rows peak-processes --processes 8
+```
+
+That is 3.6 and 3.9 times the peer. Ten times would write 1,560 MiB/s, three times what this disk sustains.
+
+In a profile of the storage servers under `peak`, on a loaded machine, system calls took 65%: sending 15, `fdatasync` 14, `pwritev` 6, cached
+reads 5, holes 4 and the checks of the file's identity 2. No other function of the package itself had much over 2%.
+
+## Large objects
+
+- **Puts** on this disk write 2,140 to 2,400 MiB/s in runs of 4 s, which is its burst rate. On two cores, the buffered write took 78% of the
+  storage servers' CPU, and receiving 7%. Most of that, 64%, was the kernel zeroing new pages, whose first use faults in a VM's host. Plain TCP
+  has no such cost, so it is the probable cause of the gap on separate machines; it was not profiled there. Direct I/O would avoid it, but would
+  send the first read of a newly published run to the hard disks.
+- **Gets** from modelled hard disks transfer about 1,210 MiB per second of busy time, or 73% of the bandwidth, where one seek per fragment
+  allows 76%. The rest is idle time, 9 to 28% at concurrency 16, and hedges. Without hedges, four pairs of runs went from 1,032, 1,087, 829 and
+  1,005 MiB/s to 1,050, 1,137, 915 and 1,234. Those runs had 84 keys on a loaded machine, so some gets hit the page cache, and the ranges overlap.

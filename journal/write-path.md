@@ -48,3 +48,58 @@ The `fallocate` variant also left 13% more allocated, because it did not trim se
 
 In a profile of a storage process under `peak` on tmpfs, `pwritev` and `preadv2` took 17% and 14% of the
 samples, and the rest of the commit and read paths 5% and 3%. Two thirds of `pwritev` was page allocation.
+
+## The waits in a small put
+
+A trace showed a put waiting for a 2 ms sleep, a journal commit of the file system, and its slowest fragment. Each remedy was measured
+alone, on 32 idle cores, in three alternated short runs:
+
+```sh
+scripts/bench-local.sh DIR --workload peak --rate 3000 --keys 1000 --clients 64 --warmup 2s --duration 5s
+scripts/bench-local.sh DIR --workload peak --processes 8 --keys 2000 --warmup 1s --duration 5s   # closed loop
+```
+
+| ext4 without a journal | Put p50, ms | Put p99, ms | Storage CPU, µs/op | Written, MiB/s | Closed loop, 1,000 ops/s |
+|---|---|---|---|---|---|
+| Taken for a hard disk | 5.8–6.1 | 8–9 | 476–522 | 103–107 | |
+| **Not taken for one**: the base of the rows below | 4.1–4.5 | 10–18 | 560–569 | 113–117 | 22, 35, 36 |
+| **The committer writes the replies** | 3.9 | 10–12 | 516–525 | 116–117 | 27, 33, 37 |
+| The sync releases its Go processor at once | 3.7–3.9 | 9–14 | 538–579 | 113–119 | 33, 34, 37 |
+| 1 MiB of zeros is written ahead | 3.8–4.1 | 13–15 | 516–535 | 190–194 | 32, 31, 30 |
+| One spare fragment | 3.7–4.2 | 7–17 | 589–631 | 137–146 | |
+
+| ext4 with a journal, on a loop device that all servers share | Put p50, ms | Put p99, ms |
+|---|---|---|
+| Taken for a hard disk | 10.6–10.9 | 15–18 |
+| **Not taken for one** | 9.1–9.6 | 13–14 |
+| 1 MiB of zeros is written ahead | 5.6–6.0 | 12–15 |
+| One spare fragment | 9.2–9.7 | 14–15 |
+
+The bold rows are kept. The zeros and the spare are in the commit "Try zero-filled segments and a spare fragment".
+
+- **Virtual disks.** A hard disk also defers its holes by 45 s, beyond the end of these runs. That probably explains the first row's
+  lower CPU and p99.
+- **Releasing the processor** gains about 0.3 ms, but needs `go:linkname` into the runtime.
+- **The spare fragment** gained nothing, for a fifth more bytes. On a disk and cores that other work loaded, at 2,000 ops/s, it raised the
+  put p99 from 16–21 to 26–29 ms. The servers share one device here, so their stalls coincide; independent disks would favour it more.
+  It would also let a committed stripe name a fragment that never became durable.
+
+### Why segments are not recycled
+
+A synced write of 36 KiB; the median in ms of each of three rounds, on a loaded machine:
+
+| | ext4 without a journal | ext4, loop device | XFS, loop device |
+|---|---|---|---|
+| Append | 0.75–0.78 | 2.0–2.4 | 1.9–2.3 |
+| After `ftruncate` | 0.63–0.70 | 1.9–2.9 | 2.1–2.2 |
+| After `fallocate` | 0.60–0.74 | 2.0–2.9 | 1.8–2.5 |
+| Overwrite | 0.41–0.50 | 0.63–0.80 | 0.79–1.0 |
+
+So only a block that has been written before, and is still allocated, avoids the journal. There are four sources of those:
+
+| Source | Result |
+|---|---|
+| The files of emptied segments | There are none. In two minutes of `peak` at 3,000 ops/s, the stores wrote 10,703 MiB, punched 8,482 MiB and unlinked no segment. A segment is mostly holes by the time its last fragment is deleted, unless reclamation waits for that. A store that only grows has no dead blocks at all. Not built. |
+| Zeros written ahead | It works, as above, but writes each segment twice. That doubles the wear of flash, and `peak` is already [limited by the disk's bandwidth](disk-bound.md). |
+| `FALLOC_FL_WRITE_ZEROES`, which has the device zero the blocks | All three file systems refused it on these devices. It is the one to try on NVMe, and needs no change of the format: recovery skips and punches zeros. |
+| Dead ranges inside live segments | Not built. Recovery and tombstones rely on later commits having greater positions, and a `sendfile` that races the reuse would send another bucket's data. |
