@@ -29,7 +29,9 @@ func GetDescriptorLimit() int {
 	return int(min(limit.Cur, math.MaxInt32))
 }
 
-// useDescriptor makes s read and write the file descriptor of conn directly.
+// useDescriptor makes s read and write the file descriptor of conn directly. Each system call runs in a callback of
+// rawConn, which holds a reference, so a concurrent Close cannot free the descriptor for reuse. Control takes no
+// lock and ignores deadlines. Its callers need neither: a socket has one reader and one writer, and they never wait.
 func (s *socket) useDescriptor(conn *net.TCPConn) {
 	s.rawConn, _ = conn.SyscallConn()
 	avoidSlowStart(s.rawConn)

@@ -174,6 +174,7 @@ func hasDefaultACL(path string) bool {
 
 // hasReliableSyncfs reports whether syncfs(2) on directory is as durable as an fsync of every file, and reports every
 // writeback error since directory was opened. That holds for these local file systems from Linux 5.17.
+// Earlier kernels discard the error of the journal commit (sync_fs).
 func hasReliableSyncfs(directory *os.File) bool {
 	var system unix.Utsname
 	_ = unix.Uname(&system) // The version stays 0.0 after an error.

@@ -166,8 +166,6 @@ func TestSmallWriteOvertakesQueuedLargeWrites(t *testing.T) {
 			assert.NoError(t, err)
 			completed <- 100
 		})
-		// After a sync of zero duration the next two commits would run in parallel, and end in any order.
-		time.Sleep(time.Millisecond)
 		release()
 		require.Equal(t, []int{len(large.Data), 100}, []int{<-completed, <-completed})
 	})
