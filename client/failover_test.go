@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -30,5 +31,32 @@ func TestWaiterFollowsAnnouncedLeader(t *testing.T) {
 		leader.PowerOff()
 		f.putData("manifest", []byte("content"))
 		require.Less(t, (<-endTimes).Sub(startTime), time.Second)
+	})
+}
+
+func TestReadRetriesUntilTimeoutWhileStorageIsPaused(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		data := make([]byte, smallSize)
+		f.putData("key", data)
+		for _, node := range f.listStorageNodes() {
+			f.Network.Stall(node.Config.Name)
+			time.AfterFunc(20*time.Second, func() { f.Network.Resume(node.Config.Name) })
+		}
+		f.requireContent("key", data)
+	})
+}
+
+func TestVerifyReportsOutageInsteadOfDifferences(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		// The manifest is small enough to be stored in its shard.
+		run := fstest.MapFS{"reads": {Data: make([]byte, smallSize)}}
+		_, err := f.publishRun(writeRun(t, run), "run")
+		require.NoError(t, err)
+		for _, node := range f.listStorageNodes() {
+			node.Kill()
+		}
+		_, err = f.store.Verify(f.ctx, bucket, "run", client.VerifyOptions{})
+		require.NotErrorIs(t, err, client.ErrVerificationFailed)
+		require.ErrorIs(t, err, client.ErrUnreadable)
 	})
 }

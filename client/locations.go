@@ -14,12 +14,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/stripe/erasure"
 )
 
-const (
-	// maxWindowCount bounds the lookup replies that one reader keeps.
-	maxWindowCount = 64
-	// maxReadRetryDuration is how long a read retries a stripe, which outlasts a quick restart of a server.
-	maxReadRetryDuration = 5 * time.Second
-)
+// maxWindowCount bounds the lookup replies that one reader keeps.
+const maxWindowCount = 64
 
 // locations holds the read lease of one version, and the descriptors of its stripes.
 type locations struct {
@@ -195,7 +191,8 @@ func (l *locations) executeRead(ctx context.Context, read plannedRead) ([]*buffe
 		if err = convertError(ctx, err, ErrUnavailable); !errors.Is(err, ErrUnreadable) && !errors.Is(err, ErrUnavailable) {
 			return pieces, err
 		}
-		if retryIndex > 0 && time.Since(startedAt) >= maxReadRetryDuration || !sleepBeforeRetry(ctx, retryIndex) {
+		hasTimedOut := (retryIndex > 0) && (time.Since(startedAt) >= l.client.timeout)
+		if hasTimedOut || !sleepBeforeRetry(ctx, retryIndex) {
 			return nil, err
 		}
 		if read.stripe, err = l.fetchStripe(ctx, read.offset); err != nil {

@@ -83,7 +83,7 @@ func (v *verification) verifyFile(ctx context.Context, file *ManifestFile, addBy
 	if ctx.Err() != nil {
 		return convertError(ctx, ctx.Err(), ErrUnavailable)
 	}
-	if errors.Is(err, ErrVersionChanged) || errors.Is(err, ErrUnreadable) || errors.Is(err, ErrChecksumMismatch) {
+	if errors.Is(err, ErrVersionChanged) || errors.Is(err, ErrChecksumMismatch) {
 		v.addProblem(file.GetLocalPath(), err)
 		return nil
 	}
