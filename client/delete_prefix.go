@@ -3,6 +3,9 @@ package client
 import (
 	"context"
 	"fmt"
+	"iter"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 
@@ -49,37 +52,54 @@ func (c *Client) DeletePrefix(
 	return deleted, wrapError("delete", bucket, prefix, err)
 }
 
-// deleteAll lists the prefix twice, so that its memory does not grow with the number of keys.
+// deleteAll lists the prefix twice, so that its memory grows only with the number of manifests.
 func (d *prefixDeletion) deleteAll(ctx context.Context) error {
 	if d.prefix == "" {
 		return fmt.Errorf("%w: the prefix is empty, which would select the whole bucket", ErrInvalidArgument)
 	}
-	err := d.deleteSelected(ctx, func(entry ListEntry) bool {
+	entries := d.client.List(ctx, d.bucket, ListOptions{Prefix: d.prefix})
+	manifestsByDepth := map[int][]ListEntry{}
+	for entry, err := range entries {
+		if err != nil {
+			return err
+		}
 		d.updateProgress(func(progress *Progress) {
 			progress.TotalFileCount++
 			progress.TotalBytes += entry.Size
 		})
-		return strings.HasSuffix(entry.Key, "/"+ManifestName)
-	})
-	if err != nil {
-		return err
+		if strings.HasSuffix(entry.Key, "/"+ManifestName) {
+			depth := strings.Count(entry.Key, "/")
+			manifestsByDepth[depth] = append(manifestsByDepth[depth], entry)
+		}
 	}
-	return d.deleteSelected(ctx, func(ListEntry) bool { return true })
+	// A deeper key of that name may be a file of an enclosing run.
+	for _, depth := range slices.Sorted(maps.Keys(manifestsByDepth)) {
+		if err := d.deleteConcurrently(ctx, iterateEntries(manifestsByDepth[depth])); err != nil {
+			return err
+		}
+	}
+	return d.deleteConcurrently(ctx, entries)
 }
 
-// deleteSelected calls selectEntry for every object, and deletes those for which it returns true.
-func (d *prefixDeletion) deleteSelected(parent context.Context, selectEntry func(ListEntry) bool) error {
+func iterateEntries(entries []ListEntry) iter.Seq2[ListEntry, error] {
+	return func(yield func(ListEntry, error) bool) {
+		for _, entry := range entries {
+			if !yield(entry, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (d *prefixDeletion) deleteConcurrently(parent context.Context, entries iter.Seq2[ListEntry, error]) error {
 	group, ctx := errgroup.WithContext(parent)
 	// The deletes continue while the next page is fetched.
 	selected := make(chan ListEntry, MaxPageSize)
 	group.Go(func() error {
 		defer close(selected)
-		for entry, err := range d.client.List(ctx, d.bucket, ListOptions{Prefix: d.prefix}) {
+		for entry, err := range entries {
 			if err != nil {
 				return err
-			}
-			if !selectEntry(entry) {
-				continue
 			}
 			select {
 			case selected <- entry:

@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
+	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,5 +37,27 @@ func TestDeletePrefixDeletesAllManifestsFirst(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, len(prefixes)*len(run), deleted.ObjectCount)
 		require.NoError(t, f.store.DeleteBucket(f.ctx, bucket))
+	})
+}
+
+func TestDeletePrefixDeletesManifestBeforeNestedManifestFiles(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		// These files precede the manifest in a listing, and exceed the number of deletes in flight.
+		run := fstest.MapFS{}
+		for index := range 600 {
+			run[fmt.Sprintf("Analysis/%d/manifest.json", index)] = &fstest.MapFile{}
+		}
+		_, err := f.publishRun(writeRun(t, run), "run")
+		require.NoError(t, err)
+		ctx, cancel := context.WithCancel(f.ctx)
+		defer cancel()
+		options := client.DeletePrefixOptions{Progress: func(progress client.Progress) {
+			if progress.DoneFileCount > 0 {
+				cancel()
+			}
+		}}
+		_, err = f.store.DeletePrefix(ctx, bucket, "run", options)
+		require.ErrorIs(t, err, context.Canceled)
+		f.requireAbsent("run/manifest.json")
 	})
 }
