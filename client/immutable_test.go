@@ -63,6 +63,12 @@ func TestPublishRestoresObjectInWriteOnceBucket(t *testing.T) {
 		restored, err := f.store.Publish(f.ctx, directory, "archive", "run", client.PublishOptions{})
 		require.NoError(t, err)
 		require.Equal(t, 1, restored.TransferredCount)
+
+		_, err = f.store.DeletePrefix(f.ctx, "archive", "run", client.DeletePrefixOptions{})
+		require.NoError(t, err)
+		_, err = f.store.Publish(f.ctx, directory, "archive", "run", client.PublishOptions{})
+		require.ErrorIs(t, err, client.ErrPreconditionFailed)
+		require.ErrorContains(t, err, "new prefix")
 	})
 }
 

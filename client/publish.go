@@ -297,11 +297,16 @@ func (p *publication) commitManifest(ctx context.Context) (RunInfo, error) {
 	options := PutOptions{
 		Condition:      Condition{IfAbsent: true},
 		IsImmutable:    true,
-		SystemMetadata: map[string]string{"Content-Type": "application/json"},
+		SystemMetadata: map[string]string{"Content-Type": manifestContentType},
 	}
 	key := joinKey(p.prefix, ManifestName)
 	info, putErr := p.client.Put(ctx, p.bucket, key, bytes.NewReader(encoded.Bytes()), options)
 	if !isKeyOccupied(putErr) {
+		if errors.Is(putErr, ErrPreconditionFailed) {
+			// A write-once bucket remembers the deleted manifest, which listed other versions.
+			return RunInfo{}, fmt.Errorf("%w: the bucket is write-once, and the prefix has held a run; "+
+				"publish under a new prefix", ErrPreconditionFailed)
+		}
 		return newRunInfo(p.manifest, info), putErr
 	}
 	// Another publisher was first. That is a success if it published the same content.

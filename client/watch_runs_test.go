@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
 // readKeys returns the keys that watcher reports within a minute.
@@ -45,5 +46,23 @@ func TestWatchOfRunsOmitsNestedManifestFiles(t *testing.T) {
 
 		_, err = f.store.Watch(f.ctx, bucket, client.WatchOptions{RunsOnly: true, Suffix: ".bam"})
 		require.ErrorIs(t, err, client.ErrInvalidArgument)
+	})
+}
+
+func TestWatchOfRunsRepeatsFailedLookup(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		watcher, err := f.newClient("watcher").Watch(f.ctx, bucket, client.WatchOptions{RunsOnly: true})
+		require.NoError(t, err)
+		defer watcher.Close()
+		require.Empty(t, f.readKeys(watcher))
+		// The open requests still get their responses, but no lookup reaches a server.
+		for _, node := range f.ListNodes(config.RoleMetadata) {
+			f.Network.Block("watcher", node.Config.Name)
+		}
+		_, err = f.publishRun(writeRun(t, generateSmallRun()), "run")
+		require.NoError(t, err)
+		require.Empty(t, f.readKeys(watcher))
+		f.Network.Heal()
+		require.Equal(t, []string{"run/manifest.json"}, f.readKeys(watcher))
 	})
 }

@@ -47,3 +47,13 @@ a watcher's polls" removes it.
 
 The first runs of `Target/Watch` shared their cores with other work. They gave a p99 of 42 to 119 ms, equal to that of the
 manifests' puts, and 87% to 128% of the throughput. The figures in the manual are from cores with less other work.
+
+## Telling a manifest from a file of that name
+
+`--suffix /manifest.json` also matches `RUN/Analysis/manifest.json`, which commits before the run is complete.
+
+| Option | Result |
+|---|---|
+| Escape the nested file's key, like the top-level one | Three lines, but S3 readers lose the key that v0.2.0 gave it, v0.2.0 cannot download the run, and existing runs still match. |
+| Decode the object | Reads up to 256 MiB for each watcher, needs the storage servers, and accepts a nested copy of a real manifest. |
+| Look up its content type (`--runs`) | Chosen. Every release sets one on the manifest only. It costs one lookup per event, which was not timed. |
