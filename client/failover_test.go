@@ -35,7 +35,7 @@ func TestWaiterFollowsAnnouncedLeader(t *testing.T) {
 }
 
 func TestReadRetriesUntilTimeoutWhileStorageIsPaused(t *testing.T) {
-	runInCluster(t, func(t *testing.T, f *fixture) {
+	runInCluster(t, func(_ *testing.T, f *fixture) {
 		data := make([]byte, smallSize)
 		f.putData("key", data)
 		for _, node := range f.listStorageNodes() {
