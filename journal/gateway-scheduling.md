@@ -21,7 +21,7 @@ windows took the delay for slow servers, and refused the quiet key's requests to
 ## Gain
 
 A gateway on one core with TLS; 9 other servers and both generators share three more. The quiet key offers 150 requests a
-second. One exploring run of 6 s each, before the change below; [performance](../docs/performance.md#a-saturated-gateway) has steady-state runs.
+second. One exploring run of 6 s each, before the change below; [performance](earlier-figures.md#a-saturated-gateway) has steady-state runs.
 
 | Other key's closed loop | HEAD; get p99 before, ms | After | Quiet key's failures | Other key's ops/s |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # v0.2.0 against v0.1.0 on one machine
 
-Every run behind [performance.md](../docs/performance.md), which has the method and the commands, in the order of execution. Each table is from its own VM.
+Every run behind [the entry on v0.2.0's figures](earlier-figures.md), which has the method and the commands, in the order of execution. Each table is from its own VM.
 "vCPU wait" is the total time that the VM's CPUs waited for the host's during the row's two runs.
 
 | `peak` | tmpfs: ops/s | CPU µs/op (clients') | Put; get p99, ms | Disk: ops/s | CPU µs/op (clients') | Put; get p99, ms | vCPU wait, s |

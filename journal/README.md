@@ -1,0 +1,124 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, and what failed. An entry describes the code
+of its time, so a later one may supersede it. The [docs](../README.md#documentation) describe the present product.
+Start with [the commit protocol](commit-protocol.md).
+
+## Commit protocol and reclamation
+
+- [The commit and reclamation protocol](commit-protocol.md)
+- [Early rejection of conditions, and the inline limit](conditions-and-inlining.md)
+- [Many conditional writers of one key](conditional-writers.md)
+- [The ID horizon under wrong clocks](id-horizon.md)
+- [Immutable content](immutable-content.md)
+- [Deleting a bucket and creating it again](bucket-deletion.md)
+- [Driving ticks and deletes](ticks-and-deletes.md)
+- [Where the collector keeps its unconfirmed fragments](unconfirmed-fragments.md)
+- [Boundaries that could be removed](remaining-boundaries.md)
+
+## Raft
+
+- [The Raft event loop](raft-event-loop.md)
+- [The shared Raft log and snapshots](raft-log.md)
+- [Confirming reads](raft-reads.md)
+- [Failover](raft-failover.md)
+- [Membership changes](raft-membership.md)
+- [A metadata server's packets](raft-packets.md)
+- [Which shortcuts around the library stay](raft-shortcuts.md)
+- [Comparing the replicas' state](raft-comparison.md)
+- [Detecting an old metadata disk](rollback-check.md)
+- [Recovery after a failed sync](failed-sync.md)
+
+## Metadata servers
+
+- [Rows of the shard state machine](shard-layout.md)
+- [The metadata server's request paths](metadata-requests.md)
+- [The metadata server's CPU](metadata-speed.md)
+- [Stalls and the tail of the metadata servers](metadata-stalls.md)
+- [Which mechanisms of the metadata servers pay](metadata-mechanisms.md)
+- [Full metadata disks](metadata-space.md)
+- [Hot shards, and the confirmation's round trip](hot-lookups.md)
+- [Listings after a mass deletion](listing-tombstones.md)
+- [Watching a prefix](watch.md)
+
+## Storage servers
+
+- [Segment store: layout, index and recovery](segment-store.md)
+- [Segment write path: buffering, preallocation and group commit](write-path.md)
+- [Parallel commits within one disk](parallel-commits.md)
+- [Returning space: hole punching against compaction](space-reclamation.md)
+- [Rebuilding the index from summaries](segment-summaries.md)
+- [Flash beside hard disks](disk-classes.md)
+- [Opening, retrying and watching each disk](disk-lifecycle.md)
+- [Tying open files to the disk at the path](disk-identity.md)
+- [The index as a cache, and disks that cannot be written](index-as-cache.md)
+
+## Cluster control and repair
+
+- [The control group replicates deltas, not requests](control-group.md)
+- [Forming a cluster exactly once](genesis.md)
+- [Failure detection and replica balancing](failure-detection.md)
+- [Placing leaders and replicas by load](placement-by-load.md)
+- [Finding and ordering repairs](repair.md)
+- [An index by disk, and audits by digest](disk-index.md)
+- [Replaced disks and corrected labels](disk-replacement.md)
+- [Refusing and cancelling drains](drain-cancellation.md)
+- [Losing a metadata majority](majority-loss.md)
+- [Running beside the previous release only](previous-release-only.md)
+
+## The client
+
+- [Client transfers: memory, pipelining and runs](client-transfers.md)
+- [Large transfers](large-transfers.md)
+- [Hedging reads and writes](hedging.md)
+- [Hot objects](hot-objects.md)
+- [What success means for publish, download and get](runs-and-local-files.md)
+- [Ctrl-C against the end of the input](interrupted-input.md)
+- [Running out of descriptors](descriptor-limit.md)
+
+## S3
+
+- [S3 gateway](s3-gateway.md)
+- [S3 clients with their default options](s3-compatibility.md)
+- [Recognizing a retried S3 write](s3-retries.md)
+- [Mixed versions through S3](read-sessions.md)
+- [Cheap requests on a saturated gateway](gateway-scheduling.md)
+- [What a peer can hold without finishing a request](anonymous-connections.md)
+
+## Transport, CPU and overload
+
+- [RPC transport and routing](rpc.md)
+- [A new client's first get](short-handshake.md)
+- [TCP settings](tcp-settings.md)
+- [One goroutine for many connections](shared-poller.md)
+- [The processor governor on contended machines](processor-governor.md)
+- [Small operations](small-operations.md)
+- [Overload control](overload.md)
+- [Isolating access keys, and telling a stall from an overload](key-isolation.md)
+
+## Monitoring
+
+- [Tracing](tracing.md)
+- [A status page for outages](status-page.md)
+- [A blocked log](blocked-log.md)
+
+## Testing
+
+- [Fault testing](fault-testing.md)
+- [What the workload of the fault harness missed](fault-workload.md)
+- [Faults during replica moves](faults-during-moves.md)
+- [Checking watches and lost files in the fault harness](harness-files-and-watches.md)
+- [Bugs found by reading the code](bugs.md)
+
+## Measurements
+
+- [The benchmark's method](benchmark-method.md)
+- [Benchmarks for the targets](target-benchmarks.md)
+- [The baseline](baseline.md)
+- [v0.2.0 against v0.1.0 on one machine](steady-state-runs.md)
+- [`peak` on disk: the bound, and a CPU regression](disk-bound.md)
+- [The slowest requests and the background work](tail-latency.md)
+- [One machine with v0.1.0 and v0.2.0](earlier-figures.md)
+- [Bottlenecks on the way to 240 servers](fleet.md)
+- [The fleet's rate, and the tail that remains](fleet-tail.md)
+- [Separate machines of two cores, before v0.2.0](earlier-fleet-figures.md)
