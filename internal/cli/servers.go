@@ -21,7 +21,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/config/inventory"
 	"github.com/curlew-genomics/cpstore/internal/node"
-	"github.com/curlew-genomics/cpstore/internal/node/parallelism"
 )
 
 // newNodeCommands returns `node`, which runs any role, and one command for each role.
@@ -48,7 +47,7 @@ func (a *application) newNodeCommand(name, short string) *cobra.Command {
 			if name != "node" && name != nodeConfig.Role {
 				return newUsageError("node %s has role %s, expected %s", nodeConfig.Name, nodeConfig.Role, name)
 			}
-			go parallelism.Adjust(command.Context(), countDiskWriters(nodeConfig))
+			configureProcessorCount(nodeConfig)
 			ballast := configureGarbageCollector(nodeConfig)
 			defer runtime.KeepAlive(ballast)
 			// Without a handler, a write to a standard error whose reader has exited would end the server.
@@ -84,14 +83,6 @@ func (a *application) watchReloadSignals(ctx context.Context, logger *slog.Logge
 		}
 	}()
 	return reloads
-}
-
-// countDiskWriters is 0 for a gateway. With more processors than cores, its scheduler would not see saturation.
-func countDiskWriters(nodeConfig config.Node) int {
-	if nodeConfig.Role == config.RoleGateway {
-		return 0
-	}
-	return len(nodeConfig.GetDiskPaths())
 }
 
 func (a *application) loadNodeConfig() (config.Node, error) {

@@ -3,12 +3,26 @@ package cli
 import (
 	"cmp"
 	"os"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/metadata"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 )
+
+// minProcessorCount is the least GOMAXPROCS of a server with disks. A goroutine that waits for a sync keeps its
+// processor for a while, which on two cores would leave one for all requests.
+const minProcessorCount = 4
+
+// configureProcessorCount applies minProcessorCount, unless the environment sets GOMAXPROCS. It exempts a gateway,
+// whose scheduler would not see saturation with more processors than cores.
+func configureProcessorCount(nodeConfig config.Node) {
+	isExempt := (nodeConfig.Role == config.RoleGateway) || (os.Getenv("GOMAXPROCS") != "")
+	if !isExempt && (runtime.GOMAXPROCS(0) < minProcessorCount) {
+		runtime.GOMAXPROCS(minProcessorCount)
+	}
+}
 
 // gatewayBallastBytes is the additional garbage that a gateway accumulates before a collection. Its live heap is
 // small, so under load it would otherwise collect several times a second. See journal/cpu-per-operation.md.

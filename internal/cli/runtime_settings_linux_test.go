@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
+)
+
+func TestGatewayGetsNoProcessorForDiskWriters(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	var nodeConfig config.Node
+	nodeConfig.Role = config.RoleGateway
+	configureProcessorCount(nodeConfig)
+	assert.Equal(t, 2, runtime.GOMAXPROCS(0))
+	nodeConfig.Role = config.RoleStorage
+	configureProcessorCount(nodeConfig)
+	assert.Equal(t, minProcessorCount, runtime.GOMAXPROCS(0))
+}
+
+func TestEnvironmentDisablesGatewayBallast(t *testing.T) {
+	var nodeConfig config.Node
+	nodeConfig.Role = config.RoleGateway
+	getBallastBytes := func(percent, memoryLimit string) int {
+		t.Setenv("GOGC", percent)
+		t.Setenv("GOMEMLIMIT", memoryLimit)
+		return len(configureGarbageCollector(nodeConfig))
+	}
+	assert.Equal(t, gatewayBallastBytes, getBallastBytes("", ""))
+	assert.Zero(t, getBallastBytes("200", ""))
+	assert.Zero(t, getBallastBytes("", "200MiB"))
+}
