@@ -1,5 +1,7 @@
 # The processor governor on contended machines
 
+The governor was later [removed](cpu-per-operation.md#removals).
+
 ## Problem
 
 The first governor ([small operations](small-operations.md)) chose `GOMAXPROCS` from the CPU time that the process received. A process that competes
