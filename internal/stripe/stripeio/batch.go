@@ -3,7 +3,6 @@ package stripeio
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +14,12 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
+// Bounds of the interval at which a waiting operation checks its calls and its timeout.
+const (
+	maxFirstCheckInterval = 100 * time.Millisecond
+	maxCheckInterval      = 500 * time.Millisecond
+)
+
 // call is one request for one fragment.
 type call struct {
 	fragmentIndex  int
@@ -24,7 +29,8 @@ type call struct {
 	pending        *rpc.Pending
 	// isInFlight holds until wait has returned the call.
 	isInFlight bool
-	isHedged   bool
+	// hedgeCost is the number of requests that were sent to hedge this one.
+	hedgeCost int
 	// cacheNode, unless nil, receives the read in place of the disk's server.
 	cacheNode *protocol.Node
 	// allowsRedirect holds for at most one read of each fragment, so redirects cannot loop.
@@ -37,6 +43,8 @@ type call struct {
 	err      error
 	latency  time.Duration
 }
+
+func (c *call) isHedged() bool { return c.hedgeCost > 0 }
 
 func (c *call) isSuccessful() bool {
 	return !c.isInFlight && c.err == nil && !c.response.IsRedirect && c.response.QueueLength == 0
@@ -52,10 +60,13 @@ type batch struct {
 	deadline time.Time
 	// requestBytes is the payload size of each call.
 	requestBytes int
-	delays       hedgeDelays
-	calls        []*call
-	wake         chan struct{}
-	timer        *time.Timer
+	// hedgeDelay is the tracker's as of the latest timer expiry.
+	hedgeDelay time.Duration
+	// budgetAvailable is nil unless the budget has refused a request since the previous wait.
+	budgetAvailable <-chan struct{}
+	calls           []*call
+	wake            chan struct{}
+	timer           *time.Timer
 	// callLog is nil unless the operation is traced.
 	callLog *tracing.CallLog
 
@@ -70,7 +81,7 @@ type batch struct {
 func (b *batch) initialize(pool *rpc.Pool, tracker *tracker, callCount, requestBytes int) {
 	b.pool, b.tracker, b.startedAt = pool, tracker, time.Now()
 	b.requestBytes = requestBytes
-	b.delays = tracker.getDelays(requestBytes)
+	b.hedgeDelay = tracker.getHedgeDelay(requestBytes, false)
 	b.calls, b.completed = make([]*call, 0, callCount), make([]*call, 0, callCount)
 	b.wake = make(chan struct{}, 1)
 }
@@ -121,9 +132,11 @@ func (b *batch) wait(ctx context.Context, callCount int, maxDelay time.Duration)
 		select {
 		case <-b.wake:
 		case <-b.timer.C:
-			b.delays = b.tracker.getDelays(b.requestBytes)
+			b.hedgeDelay = b.tracker.getHedgeDelay(b.requestBytes, false)
+		case <-b.budgetAvailable:
 		case <-ctx.Done():
 		}
+		b.budgetAvailable = nil
 		b.mutex.Lock()
 	}
 	completed := b.completed
@@ -137,38 +150,37 @@ func (b *batch) wait(ctx context.Context, callCount int, maxDelay time.Duration)
 	return completed
 }
 
-// assessCall reports whether a call is a candidate for a hedge, and whether its disk has failed or is down.
-func (b *batch) assessCall(transfer *Transfer, view *clustermap.View, assessed *call) (isSlow, isUnhealthy bool) {
+// isStraggler reports whether a call is in flight beyond the hedge delay, and not yet hedged.
+func (b *batch) isStraggler(transfer *Transfer, view *clustermap.View, assessed *call) bool {
 	age := time.Since(assessed.startedAt)
-	if !assessed.isInFlight || assessed.isHedged || age < b.tracker.minHedgeDelay {
-		return false, false
+	if !assessed.isInFlight || assessed.isHedged() || (age < b.tracker.minHedgeDelay) {
+		return false
 	}
-	health := transfer.getHealth(view, b.tracker, assessed.diskID)
-	isUnhealthy = health >= suspect && age >= b.delays.unhealthy && b.mayExceedBudget(assessed)
-	return age >= b.delays.budgeted || (health == down && age >= b.delays.unhealthy), isUnhealthy
-}
-
-func (b *batch) isOverdue(straggler *call) bool {
-	return time.Since(straggler.startedAt) >= b.delays.overdue && b.mayExceedBudget(straggler)
-}
-
-// mayExceedBudget reports whether another server has answered since straggler started, or the silence is too long.
-// That answer must not be recent: when a stall of this client ends, all answers arrive together.
-func (b *batch) mayExceedBudget(straggler *call) bool {
-	hasAgedAnswer := func(other *call) bool {
-		return other.isSuccessful() && (time.Since(other.startedAt)-other.latency >= b.tracker.minHedgeDelay)
+	if age >= b.hedgeDelay {
+		return true
 	}
-	return slices.ContainsFunc(b.calls, hasAgedAnswer) || b.tracker.hasSucceededSince(straggler.startedAt) ||
-		time.Since(straggler.startedAt) >= maxSilenceDuration
+	isDown := transfer.getHealth(view, b.tracker, assessed.diskID) == down
+	return age >= b.tracker.getHedgeDelay(b.requestBytes, isDown)
 }
 
-// getCheckDelay returns the time until the next call reaches the budgeted hedge delay, within bounds.
+// acquireBudget reports whether the operation may send requestCount extra requests, and charges them.
+// After a refusal, the next wait also ends when the budget may have become available.
+func (b *batch) acquireBudget(requestCount int) bool {
+	isGranted := b.tracker.budget.acquire(requestCount, time.Since(b.startedAt), b.hedgeDelay)
+	if !isGranted {
+		b.budgetAvailable = b.tracker.budget.available
+	}
+	return isGranted
+}
+
+// getCheckDelay returns the time until the operation's age has doubled or the next call reaches the hedge delay,
+// within bounds. A stalled operation therefore wakes about 10 times in its first 2 s.
 func (b *batch) getCheckDelay() time.Duration {
-	delay := min(b.delays.budgeted, maxCheckInterval)
 	now := time.Now()
+	delay := max(min(b.hedgeDelay, maxFirstCheckInterval), min(now.Sub(b.startedAt), maxCheckInterval))
 	for _, call := range b.calls {
-		remaining := b.delays.budgeted - now.Sub(call.startedAt)
-		if call.isInFlight && !call.isHedged && remaining > 0 {
+		remaining := b.hedgeDelay - now.Sub(call.startedAt)
+		if call.isInFlight && !call.isHedged() && remaining > 0 {
 			delay = min(delay, remaining)
 		}
 	}

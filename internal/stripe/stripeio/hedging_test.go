@@ -1,12 +1,17 @@
 package stripeio
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 func getP99(sortedLatencies []time.Duration) time.Duration {
@@ -87,6 +92,81 @@ func TestClientSideStallIsNotAmplified(t *testing.T) {
 		time.AfterFunc(time.Second, func() { f.network.Resume("client") })
 		requestCount := f.countRequests(func() { f.runLoad(stripes, pairCount) })
 		t.Logf("%d requests; %d without hedging", requestCount, 6*pairCount)
-		require.LessOrEqual(f.t, requestCount, 6*pairCount+2*maxHedgeBurst)
+		require.LessOrEqual(f.t, requestCount, 6*pairCount+64)
+	})
+}
+
+// The median is 1 ms when the latencies rise to between 0 and 1 s, as they do at the start of an overload.
+func TestStaleMedianDoesNotBypassBudget(t *testing.T) {
+	runWithServers(t, func(f *fixture) {
+		const pairCount = 200
+		stripes := f.warmUp()
+		f.update(func() {
+			f.drawLatency = func(time.Duration) time.Duration { return rand.N(time.Second) }
+		})
+		requestCount := f.countRequests(func() { f.runLoad(stripes, pairCount) })
+		t.Logf("%d requests; %d without hedging", requestCount, 6*pairCount)
+		require.Less(f.t, requestCount, 6*pairCount*112/100)
+	})
+}
+
+func TestConcurrentOperationsLeavePausedServersPromptly(t *testing.T) {
+	runWithServers(t, func(f *fixture) {
+		stripes := f.warmUp()
+		f.network.Stall(getHostName(1))
+		f.network.Stall(getHostName(2))
+		var group sync.WaitGroup
+		for index := range 300 {
+			group.Go(func() {
+				_, _, err := f.tryStage(smallSize)
+				assert.NoError(f.t, err)
+			})
+			group.Go(func() {
+				_, err := f.tryRead(stripes[index%len(stripes)], 0, 100)
+				assert.NoError(f.t, err)
+			})
+		}
+		duration := measureDuration(group.Wait)
+		t.Logf("the slowest operation took %s", duration)
+		require.Less(f.t, duration, 600*time.Millisecond)
+	})
+}
+
+func TestSlowServerIsHedgedAfterBudgetIsExhausted(t *testing.T) {
+	runWithServers(t, func(f *fixture) {
+		stripe := f.warmUp()[0]
+		require.True(f.t, f.transfer.reads.budget.acquire(1000, time.Second, time.Second))
+		f.update(func() { f.latencies[stripe.DiskIds[0]] = time.Hour })
+		duration := measureDuration(func() {
+			_, err := f.tryRead(stripe, 0, 100)
+			require.NoError(f.t, err)
+		})
+		require.Less(f.t, duration, minGrantInterval+maxCheckInterval)
+	})
+}
+
+// checkCountingContext counts the calls of Deadline, which an operation makes once per wake-up.
+type checkCountingContext struct {
+	context.Context
+	checkCount int
+}
+
+func (c *checkCountingContext) Deadline() (time.Time, bool) {
+	c.checkCount++
+	return c.Context.Deadline()
+}
+
+func TestStalledTransfersWakeRarely(t *testing.T) {
+	runWithServers(t, func(f *fixture) {
+		stripe := f.warmUp()[0]
+		f.setLatencies(2 * time.Second)
+		ctx := &checkCountingContext{Context: f.t.Context()}
+		_, err := f.transfer.ReadFragments(ctx, stripe, []int{0, 1})
+		require.NoError(f.t, err)
+		_, err = f.transfer.Stage(ctx, protocol.NewAttemptID(1, 1, time.Now()), make([]byte, smallSize))
+		require.NoError(f.t, err)
+		t.Logf("%d wake-ups", ctx.checkCount)
+		require.Positive(f.t, ctx.checkCount)
+		require.Less(f.t, ctx.checkCount, 40)
 	})
 }

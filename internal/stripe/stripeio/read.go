@@ -156,7 +156,7 @@ func (r *reading) run(ctx context.Context) error {
 func (r *reading) getExpected() fragmentSet {
 	expected := r.received
 	for _, read := range r.calls {
-		if read.isInFlight && !read.isHedged {
+		if read.isInFlight && !read.isHedged() {
 			expected |= 1 << read.fragmentIndex
 		}
 	}
@@ -187,16 +187,18 @@ func (r *reading) startReads() {
 // hedgeStragglers stops expecting slow reads, so that other sources are asked.
 func (r *reading) hedgeStragglers() {
 	for _, straggler := range r.calls {
-		isSlow, isUnhealthy := r.assessCall(r.transfer, r.view, straggler)
-		if !isSlow || (r.started|r.received).getCount() == len(r.blocks) {
+		hasUnusedSource := (r.started | r.received).getCount() < len(r.blocks)
+		if !hasUnusedSource || !r.isStraggler(r.transfer, r.view, straggler) {
 			continue
 		}
 		addedCount := max(int(r.stripe.DataFragmentCount)-r.getExpected().getCount(), 0) + 1
-		straggler.isHedged = isUnhealthy || r.isOverdue(straggler) || r.tracker.acquireHedges(addedCount)
-		if straggler.isHedged {
-			r.transfer.hedgeCount.Add(1)
+		isGranted := r.acquireBudget(addedCount)
+		if !isGranted {
+			return
 		}
-		if straggler.isHedged && straggler.cacheNode != nil {
+		straggler.hedgeCost = addedCount
+		r.transfer.hedgeCount.Add(1)
+		if straggler.cacheNode != nil {
 			r.copyCount = 0
 		}
 	}
@@ -269,6 +271,10 @@ func (r *reading) recordCall(read *call) {
 	}
 	r.failed |= 1 << read.fragmentIndex
 	r.tracker.recordFailure(read)
+	if protocol.GetCode(read.err) == protocol.Code_OVERLOADED {
+		// The replacement displaces a hedge. It is sent even without budget, since each disk fails a read only once.
+		r.acquireBudget(1)
+	}
 	if code := protocol.GetCode(read.err); code == protocol.Code_CORRUPT || code == protocol.Code_NOT_FOUND {
 		r.reportFragment(read)
 	}

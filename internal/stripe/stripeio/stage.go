@@ -39,10 +39,12 @@ type staging struct {
 
 	// failedDiskIDs are not tried again before the next backoff.
 	failedDiskIDs []uint32
-	refusalCount  int
-	lastFailure   error
-	retryDelay    time.Duration
-	retryAt       time.Time
+	// isOverBudget means that a write failed with OVERLOADED, and that its replacement must wait for a backoff.
+	isOverBudget bool
+	refusalCount int
+	lastFailure  error
+	retryDelay   time.Duration
+	retryAt      time.Time
 }
 
 // Stage encodes data and returns its descriptor once all k+m fragments are
@@ -144,6 +146,9 @@ func (s *staging) recordCall(completed *call) {
 		if protocol.GetCode(completed.err) == protocol.Code_DISK_FULL {
 			s.avoidClassOf(completed.diskID)
 		}
+		if (protocol.GetCode(completed.err) == protocol.Code_OVERLOADED) && !s.isOverBudget {
+			s.isOverBudget = !s.acquireBudget(1)
+		}
 		if isRefusal(completed.err) {
 			s.refusalCount++
 		}
@@ -176,8 +181,8 @@ func (s *staging) startUnassigned() error {
 			s.startWrite(pickers, index, diskID)
 		}
 	}
-	// So many failures indicate overload, which immediate replacements would increase.
-	if len(s.failedDiskIDs) > len(s.fragments) {
+	// Both conditions indicate overload, which immediate replacements would increase.
+	if s.isOverBudget || (len(s.failedDiskIDs) > len(s.fragments)) {
 		return s.scheduleRetry(protocol.Errorf(protocol.Code_UNAVAILABLE, "storage servers keep failing the writes"))
 	}
 	for index, diskID := range s.stripe.DiskIds {
@@ -200,6 +205,7 @@ func (s *staging) scheduleRetry(cause error) error {
 	s.retryDelay = min(max(2*s.retryDelay, minRetryDelay), maxRetryDelay)
 	s.retryAt = time.Now().Add(async.AddJitter(s.retryDelay, 50, 100))
 	s.failedDiskIDs = s.failedDiskIDs[:0]
+	s.isOverBudget = false
 	return nil
 }
 
@@ -265,21 +271,24 @@ func (s *staging) hedgeStragglers() {
 			continue
 		}
 		pickers := s.transfer.getPickers()
-		isSlow, isUnhealthy := s.assessCall(s.transfer, pickers.view, straggler)
-		if !isSlow {
+		if !s.isStraggler(s.transfer, pickers.view, straggler) {
 			continue
 		}
-		isFree := isUnhealthy || durableCount > 0 && s.isOverdue(straggler)
-		if !isFree && durableCount < s.missingCount {
+		if (durableCount == 0) && (s.transfer.getHealth(pickers.view, s.tracker, straggler.diskID) < suspect) {
 			continue
 		}
 		diskID, err := s.pickDisk(pickers, straggler.fragmentIndex, suspect)
-		if err == nil && (isFree || s.tracker.acquireHedges(1)) {
-			straggler.isHedged = true
-			s.hedgeCount++
-			s.transfer.hedgeCount.Add(1)
-			s.startWrite(pickers, straggler.fragmentIndex, diskID)
+		if err != nil {
+			continue
 		}
+		isGranted := s.acquireBudget(1)
+		if !isGranted {
+			return
+		}
+		straggler.hedgeCost = 1
+		s.hedgeCount++
+		s.transfer.hedgeCount.Add(1)
+		s.startWrite(pickers, straggler.fragmentIndex, diskID)
 	}
 }
 

@@ -141,7 +141,7 @@ func TestUniformSlownessIsNotAmplified(t *testing.T) {
 		const pairCount = 1000
 		requestCount := f.countRequests(func() { f.runLoad(stripes, pairCount) })
 		f.t.Logf("%d requests, %d without hedging", requestCount, 6*pairCount)
-		require.LessOrEqual(f.t, requestCount, 6*pairCount*(requestsPerHedge+1)/requestsPerHedge+2*maxHedgeBurst)
+		require.LessOrEqual(f.t, requestCount, 6*pairCount*105/100+64)
 	})
 }
 

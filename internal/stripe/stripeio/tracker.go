@@ -17,29 +17,9 @@ const (
 	minWriteHedgeDelay = 10 * time.Millisecond
 	// initialHedgeDelay applies until a size class has a latency sample. It doubles with each class.
 	initialHedgeDelay = 200 * time.Millisecond
-	// The hedge delay is a multiple of the median latency: minHedgeFactor while the budget is full,
-	// and doubled hedgeFactorDoublingCount times while it is empty. So the budget goes to the slowest requests.
-	minHedgeFactor           = 1.5
-	minBulkHedgeFactor       = 3
-	hedgeFactorDoublingCount = 3
-	// maxCheckInterval bounds how long a request waits for a server that has been found down.
-	maxCheckInterval = 100 * time.Millisecond
-	// A request is overdue after overdueFactor times the hedge delay of a full budget, and at least
-	// minOverdueDelay. It is then hedged regardless of the budget.
-	overdueFactor        = 12
-	initialOverdueFactor = 4
-	minOverdueDelay      = 250 * time.Millisecond
-	// A congested client takes healthy servers for unresponsive, so that verdict counts only
-	// for a request older than unhealthyFactor times the median latency.
-	unhealthyFactor = 6
-	// While no server answers, the cause is probably this client, and the budget binds for maxSilenceDuration.
-	maxSilenceDuration = 2 * time.Second
-	// Every requestsPerHedge requests pay for one hedged request, and at most maxHedgeBurst accumulate.
-	requestsPerHedge = 20
-	maxHedgeBurst    = 32
-	maxHedgeDebt     = maxHedgeBurst * requestsPerHedge
-	// hedgePenalty is charged for a hedge that the original request outran, and for an OVERLOADED reply.
-	hedgePenalty = 2 * requestsPerHedge
+	// The hedge delay is this multiple of the median latency.
+	hedgeFactor     = 1.5
+	bulkHedgeFactor = 3
 	// A hedged request is lost if it is unanswered after outlierFactor times the latency of the answered ones.
 	outlierFactor      = 2
 	minSuspectDuration = 20 * time.Millisecond
@@ -52,18 +32,12 @@ const (
 // Its maps hold at most one element for each server and disk of the cluster.
 type tracker struct {
 	minHedgeDelay time.Duration
+	budget        budget
 
 	mutex            sync.Mutex
 	latencies        [sizeClassCount]latencyWindow
 	slownessByNodeID map[uint32]slownessAverage
 	suspects         map[suspectKey]suspicion
-	// hedgeDebt is the number of requests that must succeed to refill the hedge budget. It is at most maxHedgeDebt.
-	hedgeDebt          int
-	latestSuccessStart time.Time
-	// agedSuccessStart is latestSuccessStart as of at least minHedgeDelay ago. nextSuccessStart was read at nextReadTime.
-	agedSuccessStart time.Time
-	nextSuccessStart time.Time
-	nextReadTime     time.Time
 }
 
 // suspectKey has one field set.
@@ -77,6 +51,7 @@ type suspicion struct {
 func newTracker(minHedgeDelay time.Duration) tracker {
 	return tracker{
 		minHedgeDelay:    minHedgeDelay,
+		budget:           budget{available: make(chan struct{}, 1)},
 		slownessByNodeID: map[uint32]slownessAverage{},
 		suspects:         map[suspectKey]suspicion{},
 	}
@@ -84,65 +59,20 @@ func newTracker(minHedgeDelay time.Duration) tracker {
 
 func getSizeClass(size int) int { return min((bits.Len(uint(size-1)>>16)+1)/2, sizeClassCount-1) }
 
-// hedgeDelays are the ages at which a request is hedged.
-type hedgeDelays struct {
-	budgeted time.Duration
-	// These apply regardless of the budget: unhealthy if the server has failed or is down, and overdue to any server.
-	unhealthy, overdue time.Duration
-}
-
-// getDelays follows the recent latencies of requests of size bytes, so the delays grow with general load.
-func (t *tracker) getDelays(size int) hedgeDelays {
+// getHedgeDelay returns the age from which a request of size bytes may be hedged. isDown describes its server, and
+// counts only before the first latency sample, since a congested client takes healthy servers for unresponsive.
+func (t *tracker) getHedgeDelay(size int, isDown bool) time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	median := t.latencies[getSizeClass(size)].median
-	if median == 0 {
-		delay := initialHedgeDelay << getSizeClass(size)
-		return hedgeDelays{budgeted: delay, overdue: initialOverdueFactor * delay}
+	if (median == 0) && !isDown {
+		return initialHedgeDelay << getSizeClass(size)
 	}
-	baseDelay := minHedgeFactor * float64(median)
+	factor := hedgeFactor
 	if size > bulkBytes {
-		baseDelay = minBulkHedgeFactor * float64(median)
+		factor = bulkHedgeFactor
 	}
-	baseDelay = max(baseDelay, float64(t.minHedgeDelay))
-	debtFactor := math.Exp2(hedgeFactorDoublingCount * float64(t.hedgeDebt) / maxHedgeDebt)
-	return hedgeDelays{
-		budgeted:  time.Duration(debtFactor * baseDelay),
-		unhealthy: unhealthyFactor * median,
-		overdue:   max(time.Duration(overdueFactor*baseDelay), minOverdueDelay),
-	}
-}
-
-// hasSucceededSince reports whether a request that started after startedAt succeeded at least minHedgeDelay ago.
-func (t *tracker) hasSucceededSince(startedAt time.Time) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.ageSuccessesLocked(time.Now())
-	return t.agedSuccessStart.After(startedAt)
-}
-
-func (t *tracker) ageSuccessesLocked(now time.Time) {
-	if now.Sub(t.nextReadTime) >= t.minHedgeDelay {
-		t.agedSuccessStart = t.nextSuccessStart
-		t.nextSuccessStart = t.latestSuccessStart
-		t.nextReadTime = now
-	}
-}
-
-// acquireHedges reports whether the budget covers requestCount hedged requests, and charges them.
-func (t *tracker) acquireHedges(requestCount int) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	debt := t.hedgeDebt + requestCount*requestsPerHedge
-	if debt > maxHedgeDebt {
-		return false
-	}
-	t.hedgeDebt = debt
-	return true
-}
-
-func (t *tracker) addDebtLocked(requestCount int) {
-	t.hedgeDebt = min(max(t.hedgeDebt+requestCount, 0), maxHedgeDebt)
+	return max(time.Duration(factor*float64(median)), t.minHedgeDelay)
 }
 
 // recordSuccess updates the latencies and the budget from the calls, of size bytes each, of a successful operation.
@@ -155,13 +85,16 @@ func (t *tracker) recordSuccess(size int, calls []*call) {
 	// A delay that all requests share is no server's fault, and no latency below minHedgeDelay makes a server slow.
 	baseline := max(window.median, min(minLatency, window.lastMinimum), t.minHedgeDelay/2)
 	window.lastMinimum = minLatency
+	var successCount, refundCount int
 	for _, call := range calls {
 		var latency time.Duration
 		switch {
 		case call.isSuccessful():
 			latency = call.latency
-			t.recordAnswerLocked(call)
-		case call.isInFlight && call.isHedged:
+			successCount++
+			delete(t.suspects, suspectKey{nodeID: call.nodeID})
+			delete(t.suspects, suspectKey{diskID: call.diskID})
+		case call.isInFlight && call.isHedged():
 			latency = now.Sub(call.startedAt)
 		default:
 			continue
@@ -171,10 +104,12 @@ func (t *tracker) recordSuccess(size int, calls []*call) {
 		if latency <= outlierFactor*maxLatency {
 			window.addSample(latency)
 			slowness = math.Log2(float64(latency) / float64(baseline))
+		} else {
+			refundCount += call.hedgeCost
 		}
 		t.slownessByNodeID[call.nodeID] = t.slownessByNodeID[call.nodeID].addSample(slowness, now)
 	}
-	t.ageSuccessesLocked(now)
+	t.budget.repay(successCount, refundCount)
 }
 
 // getLatencyRange requires a successful call.
@@ -189,19 +124,6 @@ func getLatencyRange(calls []*call) (minLatency, maxLatency time.Duration) {
 	return minLatency, maxLatency
 }
 
-func (t *tracker) recordAnswerLocked(answered *call) {
-	if answered.startedAt.After(t.latestSuccessStart) {
-		t.latestSuccessStart = answered.startedAt
-	}
-	if answered.isHedged {
-		t.addDebtLocked(hedgePenalty)
-		return
-	}
-	t.addDebtLocked(-1)
-	delete(t.suspects, suspectKey{nodeID: answered.nodeID})
-	delete(t.suspects, suspectKey{diskID: answered.diskID})
-}
-
 // recordFailure makes the call's disk or server a suspect, unless the error concerns only the request.
 func (t *tracker) recordFailure(failed *call) {
 	if errors.Is(failed.err, rpc.ErrLocalResource) {
@@ -214,8 +136,6 @@ func (t *tracker) recordFailure(failed *call) {
 		t.addSuspectLocked(suspectKey{diskID: failed.diskID})
 	case protocol.Code_UNAVAILABLE, protocol.Code_OUTCOME_UNKNOWN:
 		t.addSuspectLocked(suspectKey{nodeID: failed.nodeID})
-	case protocol.Code_OVERLOADED:
-		t.addDebtLocked(hedgePenalty)
 	}
 }
 
