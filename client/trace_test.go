@@ -42,7 +42,6 @@ func TestTraceNamesSilentStorageServer(t *testing.T) {
 					"write_fragments": func() { f.putData("other", data) },
 					"read_fragments":  func() { f.requireContent("key", data) },
 				} {
-					// An operation uses only some of the servers.
 					isDelayedBy := func(name string) bool {
 						f.Network.Block(name, "client")
 						defer f.Network.Heal()
@@ -58,7 +57,9 @@ func TestTraceNamesSilentStorageServer(t *testing.T) {
 						require.Greater(t, stage.Duration, trace.Duration*3/4)
 						return true
 					}
-					require.True(t, slices.ContainsFunc(f.listStorageNodes(), func(node *simcluster.Node) bool {
+					// An operation picks its servers at random: 1 pass in 16 over the servers never delays a small get.
+					nodes := slices.Repeat(f.listStorageNodes(), 10)
+					require.True(t, slices.ContainsFunc(nodes, func(node *simcluster.Node) bool {
 						return isDelayedBy(node.Config.Name)
 					}))
 				}
