@@ -35,31 +35,31 @@ func (c *Client) PutFile(ctx context.Context, bucket, key, path string, options 
 
 // GetFile writes an object, or a range of it, to a temporary file, and durably renames that to path, so a
 // failure leaves no partial file. A replaced file keeps its permissions and, on Linux, its group and ACL.
-// A device, a FIFO or a file descriptor such as /dev/stdout is written directly.
+// A device, a FIFO or a file descriptor such as /dev/stdout is written directly. It restarts as GetTo does.
 func (c *Client) GetFile(ctx context.Context, bucket, key, path string, options GetOptions) (ObjectInfo, error) {
-	reader, err := c.Get(ctx, bucket, key, options)
+	get, err := c.startGet(ctx, bucket, key, options)
 	if err != nil {
 		return ObjectInfo{}, err
 	}
-	defer reader.Close()
+	defer get.closeReader()
 	// WriteFile syncs and renames the file after its callback.
 	var syncSpan tracing.Span
 	err = localfile.WriteFile(ctx, path, func(file *os.File, isTemporary bool) error {
 		if isTemporary {
-			err := copyToFile(file, reader, options.Progress)
-			syncSpan = tracing.StartSpan(reader.ctx, "sync_destination")
+			err := copyToFile(file, &get, options.Progress)
+			syncSpan = tracing.StartSpan(get.ctx, "sync_destination")
 			return err
 		}
 		localfile.EnlargePipe(file)
-		_, err := reader.WriteTo(progressWriter{file, options.Progress})
+		_, err := get.WriteTo(progressWriter{file, options.Progress})
 		return err
 	})
 	syncSpan.End()
 	if err != nil {
-		reader.recordFailure(err)
+		get.reader.recordFailure(err)
 		return ObjectInfo{}, wrapError("get", bucket, key, convertLocalError(ctx, err))
 	}
-	return reader.Info(), nil
+	return get.reader.Info(), nil
 }
 
 // convertLocalError gives an error of package localfile its sentinel.

@@ -41,7 +41,7 @@ func (r Range) resolve(size int64) (offset, end int64, isValid bool) {
 	return r.Offset, r.Offset + min(r.Length, size-r.Offset), true
 }
 
-// GetOptions are the options of Get and GetFile.
+// GetOptions are the options of Get, GetTo and GetFile.
 type GetOptions struct {
 	// Range is nil for the whole object. One that selects no byte fails with ErrInvalidRange.
 	Range *Range
@@ -49,8 +49,10 @@ type GetOptions struct {
 	IfVersion uint64
 	// IncludeParts fills ObjectInfo.Parts for a multipart object.
 	IncludeParts bool
-	// Progress receives the size of each piece that GetFile has written.
+	// Progress receives the size of each piece that GetTo or GetFile has written.
 	Progress func(byteCount int64)
+	// OnStart receives the number of bytes that GetTo or GetFile will write, just before the first of them.
+	OnStart func(length int64)
 }
 
 // Reader reads one version of an object, even if the key is overwritten or
@@ -78,22 +80,9 @@ type Reader struct {
 
 // Get opens the key's current version. If the object or the range has at most 256 KiB, it may start to fetch
 // the data before the first read. ctx governs the Reader until it is closed.
-func (c *Client) Get(ctx context.Context, bucket, key string, options GetOptions) (reader *Reader, err error) {
-	ctx, traced := c.startOperation(ctx, "get", bucket, key)
-	err = c.useKey(ctx, "get", bucket, key, func(t target) error {
-		c.transfer.PreconnectServers()
-		fetch := &provisionalFetch{client: c, ctx: ctx}
-		reader, err = c.openReader(ctx, t, options, fetch, traced)
-		if err != nil || reader.isInline {
-			fetch.stop()
-		}
-		return err
-	})
-	if err != nil {
-		c.endOperation(traced, err)
-		return nil, err
-	}
-	return reader, nil
+func (c *Client) Get(ctx context.Context, bucket, key string, options GetOptions) (*Reader, error) {
+	get, err := c.startGet(ctx, bucket, key, options)
+	return get.reader, err
 }
 
 func (c *Client) openReader(
@@ -115,6 +104,10 @@ func (c *Client) openReader(
 	}
 	startTime := time.Now()
 	info, response, err := c.lookUpInfo(ctx, t, request, onProvisional)
+	if (err == nil) && (options.IfVersion == 0) && (time.Since(response.requestedAt) >= c.getSettings().ReadLease()) {
+		// The reply arrived after its lease had expired, so its version may have been reclaimed.
+		info, response, err = c.lookUpInfo(ctx, t, request, nil)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -263,12 +256,7 @@ func copyPieces(destination []byte, pieces []*buffer.Buffer) {
 // Close interrupts reads in progress, frees the read-ahead buffers and ends the lease renewals.
 func (r *Reader) Close() error {
 	r.closeOnce.Do(func() {
-		r.cancel(ErrClosed)
-		r.provisionalFetch.stop()
-		r.stream.discardBuffers()
-		if !r.isInline {
-			r.client.leases.removeReader(r)
-		}
+		r.releaseResources()
 		var err error
 		failure := r.firstFailure.Load()
 		if failure != nil {
@@ -277,6 +265,24 @@ func (r *Reader) Close() error {
 		r.client.endOperation(r.traced, err)
 	})
 	return nil
+}
+
+// closeForRestart is Close without the end of the traced operation. It reports false if Close came first.
+func (r *Reader) closeForRestart() (wasOpen bool) {
+	r.closeOnce.Do(func() {
+		r.releaseResources()
+		wasOpen = true
+	})
+	return wasOpen
+}
+
+func (r *Reader) releaseResources() {
+	r.cancel(ErrClosed)
+	r.provisionalFetch.stop()
+	r.stream.discardBuffers()
+	if !r.isInline {
+		r.client.leases.removeReader(r)
+	}
 }
 
 func (r *Reader) wrapError(err error) error {

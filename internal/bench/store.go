@@ -56,13 +56,8 @@ func (s nativeStore) abandon(ctx context.Context, key string, content *io.Sectio
 }
 
 func (s nativeStore) get(ctx context.Context, key string, byteRange *client.Range, destination io.Writer) (revision, error) {
-	reader, err := s.client.Get(ctx, s.bucket, key, client.GetOptions{Range: byteRange})
-	if err != nil {
-		return revision{}, err
-	}
-	defer reader.Close()
-	_, err = reader.WriteTo(destination)
-	return revision{IfVersion: reader.Info().Version}, err
+	info, err := s.client.GetTo(ctx, s.bucket, key, destination, client.GetOptions{Range: byteRange})
+	return revision{IfVersion: info.Version}, err
 }
 
 func (s nativeStore) stat(ctx context.Context, key string) (int64, error) {

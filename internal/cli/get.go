@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -47,21 +46,18 @@ func (a *application) getObject(ctx context.Context, store *client.Client, bucke
 		options.Progress = bar.add
 		return store.GetFile(ctx, bucket, key, path, options)
 	}
-	reader, err := store.Get(ctx, bucket, key, options)
-	if err != nil {
-		return client.ObjectInfo{}, err
+	showsProgress := !isTerminal(a.stdout)
+	if showsProgress {
+		options.Progress = bar.add
 	}
-	defer reader.Close()
-	a.signals.terminateOnSignal()
-	localfile.EnlargePipe(a.stdout)
-	output := a.stdout
-	if !isTerminal(output) {
-		_, length := reader.Range()
-		bar.set(0, length)
-		output = io.MultiWriter(output, bar)
+	options.OnStart = func(length int64) {
+		a.signals.terminateOnSignal()
+		localfile.EnlargePipe(a.stdout)
+		if showsProgress {
+			bar.set(0, length)
+		}
 	}
-	_, err = reader.WriteTo(output)
-	return reader.Info(), err
+	return store.GetTo(ctx, bucket, key, a.stdout, options)
 }
 
 // isStandardOutput reports whether path names the standard output, as /dev/stdout does.

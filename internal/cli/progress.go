@@ -76,10 +76,4 @@ func (p progressBar) setRunProgress(progress client.Progress) {
 	p.set(progress.DoneBytes, progress.TotalBytes)
 }
 
-// Write counts data.
-func (p progressBar) Write(data []byte) (int, error) {
-	p.add(int64(len(data)))
-	return len(data), nil
-}
-
 func (p progressBar) close() { _, _ = p.bar.Finish(), p.bar.Clear() }

@@ -60,6 +60,10 @@ type fixture struct {
 func runWithGateways(t *testing.T, test func(*fixture)) { runWithScheme(t, "http", test) }
 
 func runWithScheme(t *testing.T, scheme string, test func(*fixture)) {
+	runWithOptions(t, scheme, func(*simcluster.Options) {}, test)
+}
+
+func runWithOptions(t *testing.T, scheme string, configure func(*simcluster.Options), test func(*fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := simcluster.Start(t, func(options *simcluster.Options) {
@@ -70,6 +74,7 @@ func runWithScheme(t *testing.T, scheme string, test func(*fixture)) {
 					server.TrustedProxies = []string{proxyPrefix}
 				}
 			}
+			configure(options)
 		})
 		clientConfig := cluster.NewClientConfig("user")
 		roots := x509.NewCertPool()

@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"strconv"
 	"strings"
@@ -10,6 +11,9 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
+
+// maxGetRestarts bounds the restarts of one GetObject. Each follows a whole read lease without progress.
+const maxGetRestarts = 2
 
 // selection is the status of a read and the bytes that it returns.
 type selection struct {
@@ -30,7 +34,33 @@ func (c *call) headObject() error {
 	return err
 }
 
+// getObject evaluates the whole request again if the read lease expires before the status is sent. The client has
+// then received nothing, so the effect is that of its own retry after a 503, also on the range guard.
 func (c *call) getObject() error {
+	initialHeader := maps.Clone(c.response.Header())
+	initialReservationCount := len(c.reservations)
+	for restartCount := 0; ; restartCount++ {
+		err := c.sendCurrentVersion()
+		canRestart := errors.Is(err, client.ErrReadLeaseExpired) && (c.status == 0) && !c.isVersionPinned()
+		if !canRestart || (restartCount == maxGetRestarts) {
+			return err
+		}
+		clear(c.response.Header())
+		maps.Copy(c.response.Header(), initialHeader)
+		for _, reservation := range c.reservations[initialReservationCount:] {
+			reservation.Release()
+		}
+		c.reservations = c.reservations[:initialReservationCount]
+	}
+}
+
+// isVersionPinned reports whether a condition of the request refers to a version that the client expects to read.
+func (c *call) isVersionPinned() bool {
+	header := c.request.Header
+	return (header["If-Match"] != nil) || (header["If-Unmodified-Since"] != nil) || (header["If-Range"] != nil)
+}
+
+func (c *call) sendCurrentVersion() error {
 	requested := parseRange(c.request.Header.Get("Range"))
 	options := client.GetOptions{Range: requested, IncludeParts: c.query.Has("partNumber")}
 	ctx := c.newReadContext(c.selectGetStep(requested))

@@ -1,0 +1,52 @@
+package gateway_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
+)
+
+func TestGetObjectRestartsIfLeaseExpiresBeforeStatus(t *testing.T) {
+	const readLease = time.Second
+	configure := func(options *simcluster.Options) { options.Settings.ReadLease.Duration = readLease }
+	runWithOptions(t, "http", configure, func(f *fixture) {
+		oldData := testutil.GenerateBytes(2 << 20)
+		newData := oldData[1:50_000]
+		f.put("/runs/key", oldData, "X-Amz-Meta-Old: true")
+		guarded := f.withReadWriteKey()
+		guarded.send("HEAD /runs/key", nil).requireOK()
+		gatewayName := f.cluster.ListNodes(config.RoleGateway)[0].Config.Name
+		for _, node := range f.cluster.ListNodes(config.RoleStorage) {
+			f.cluster.Network.Block(gatewayName, node.Config.Name)
+		}
+		const line = "GET /runs/key"
+		whole := f.dial().sendHeader(line)
+		suffix := f.dial().sendHeader(line, "Range: bytes=-10")
+		unmodified := f.dial().sendHeader(line, "If-None-Match: "+computeETag(newData))
+		pinned := f.dial().sendHeader(line, "If-Match: "+computeETag(oldData))
+		continued := guarded.dial().sendHeader(line, "Range: bytes=100-199")
+
+		time.Sleep(100 * time.Millisecond)
+		f.cluster.Network.Isolate(gatewayName)
+		newVersion := f.viaGateway(1).put("/runs/key", newData).getVersion()
+		time.Sleep(15 * readLease)
+		f.cluster.Network.Heal()
+
+		response := whole.receive().requireOK()
+		require.Equal(f, newData, response.body)
+		require.Equal(f, newVersion, response.getVersion())
+		require.Equal(f, computeETag(newData), response.header.Get("ETag"))
+		require.Empty(f, response.header.Get("X-Amz-Meta-Old"))
+		require.NotEmpty(f, response.header.Get("X-Amz-Request-Id"))
+		require.Equal(f, newData[len(newData)-10:], suffix.receive().requireStatus(http.StatusPartialContent).body)
+		unmodified.receive().requireStatus(http.StatusNotModified)
+		pinned.receive().requireStatus(http.StatusServiceUnavailable)
+		continued.receive().requireStatus(http.StatusPreconditionFailed)
+	})
+}
