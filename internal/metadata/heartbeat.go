@@ -36,7 +36,7 @@ func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 		CapacityBytes: space.CapacityBytes, AvailableBytes: space.AvailableBytes,
 	}
 	request.MountPoint = s.options.Node.MountPoint
-	s.delays.addSample(s.host.GetSyncDuration() + s.transport.pool.GetMinRoundTripTime())
+	s.delays.addSample(s.host.GetSyncDuration() + s.transport.pool.GetTailRoundTripTime())
 	request.ReplicationDelayUs = s.delays.medianMicroseconds.Load()
 	activity := &protocol.Activity{}
 	activity.CommitLatencyCounts, activity.CommitCount = listLatencyCounts(s.metrics.commitLatency)

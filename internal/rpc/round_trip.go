@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -9,11 +10,14 @@ import (
 )
 
 const (
-	// probeInterval is below the heartbeat interval of multiraft, so an idle link is probed with each heartbeat.
+	// probeInterval is the mean of a random interval. With a fixed one, the probes would stay in phase with Raft's
+	// ticks, and could always miss a periodic pause.
 	probeInterval      = 40 * time.Millisecond
 	maxRoundTripSample = time.Second
-	// The moving average gives its newest sample a weight of 1/roundTripSampleCount.
-	roundTripSampleCount = 8
+	// The tail round-trip time is the tailRank-th longest of the last roundTripSampleCount samples: about the 90th
+	// percentile of 2 s. A mean would hide intermittent pauses: 50 ms in every 100 add only 12.5 ms to it.
+	roundTripSampleCount = 32
+	tailRank             = 3
 )
 
 // SendWithProbe is Send for a stream of batches that also measures the link. The handler's message is a
@@ -28,22 +32,24 @@ func (p *Pool) ReceiveProbe(address string, probe *protocol.RoundTripProbe) {
 	p.getPeer(address).roundTrips.receiveProbe(probe)
 }
 
-// GetMinRoundTripTime returns the least round-trip time among the servers that have recently answered a probe, or 0.
-// If even that one is long, the cause is this process or its network link.
-func (p *Pool) GetMinRoundTripTime() time.Duration {
+// GetTailRoundTripTime returns the lower median of the tail round-trip times to the servers that have recently
+// answered a probe, or 0. If most are long, the cause is this process or its network link. The minimum would miss
+// pauses of this process, because a peer that only replies sends no probe during them.
+func (p *Pool) GetTailRoundTripTime() time.Duration {
 	var roundTripTimes []time.Duration
 	for _, value := range p.peers.Range {
 		meter := &value.(*peer).roundTrips
 		meter.mutex.Lock()
 		if time.Since(meter.sampleTime) < 2*maxRoundTripSample {
-			roundTripTimes = append(roundTripTimes, meter.roundTripTime)
+			roundTripTimes = append(roundTripTimes, meter.computeTailLocked())
 		}
 		meter.mutex.Unlock()
 	}
 	if len(roundTripTimes) == 0 {
 		return 0
 	}
-	return slices.Min(roundTripTimes)
+	slices.Sort(roundTripTimes)
+	return roundTripTimes[(len(roundTripTimes)-1)/2]
 }
 
 // roundTripMeter measures the round-trip time to one peer with probes on one-way requests. It needs no common clock.
@@ -51,12 +57,19 @@ type roundTripMeter struct {
 	mutex sync.Mutex
 	// startTime is the origin of RoundTripProbe.clock_ns. It is zero until the first probe is sent.
 	startTime time.Time
-	// roundTripTime is a moving average, as of sampleTime. It stays 0 for a peer that answers no probe.
-	roundTripTime time.Duration
-	sampleTime    time.Time
+	// samples is a ring buffer of round-trip times, last written at sampleTime. Unused entries are 0.
+	samples    [roundTripSampleCount]time.Duration
+	nextIndex  int
+	sampleTime time.Time
 	// peerStartTime is the peer's startTime plus the one-way delay. It is zero until a probe arrives.
 	peerStartTime time.Time
-	probeTime     time.Time
+	nextProbeTime time.Time
+}
+
+func (m *roundTripMeter) computeTailLocked() time.Duration {
+	sorted := m.samples
+	slices.Sort(sorted[:])
+	return sorted[len(sorted)-tailRank]
 }
 
 // takeProbe returns a probe if one is due, and otherwise nil.
@@ -64,13 +77,13 @@ func (m *roundTripMeter) takeProbe() *protocol.RoundTripProbe {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
-	if now.Sub(m.probeTime) < probeInterval {
+	if !now.After(m.nextProbeTime) {
 		return nil
 	}
 	if m.startTime.IsZero() {
 		m.startTime = now.Add(-time.Nanosecond) // A clock_ns of 0 means that there is no probe.
 	}
-	m.probeTime = now
+	m.nextProbeTime = now.Add(rand.N(2 * probeInterval))
 	probe := &protocol.RoundTripProbe{ClockNs: now.Sub(m.startTime).Nanoseconds()}
 	if !m.peerStartTime.IsZero() {
 		probe.EchoNs = now.Sub(m.peerStartTime).Nanoseconds()
@@ -78,7 +91,7 @@ func (m *roundTripMeter) takeProbe() *protocol.RoundTripProbe {
 	return probe
 }
 
-// receiveProbe updates the round-trip time. Samples are clamped, which also bounds the effect of a pause and of an
+// receiveProbe records a round-trip time. Samples are clamped, which also bounds the effect of a pause and of an
 // echo of the previous process's clock.
 func (m *roundTripMeter) receiveProbe(probe *protocol.RoundTripProbe) {
 	m.mutex.Lock()
@@ -89,6 +102,7 @@ func (m *roundTripMeter) receiveProbe(probe *protocol.RoundTripProbe) {
 		sample := now.Sub(m.startTime) - time.Duration(probe.EchoNs)
 		sample = min(max(sample, 0), maxRoundTripSample)
 		m.sampleTime = now
-		m.roundTripTime += (sample - m.roundTripTime) / roundTripSampleCount
+		m.samples[m.nextIndex] = sample
+		m.nextIndex = (m.nextIndex + 1) % len(m.samples)
 	}
 }

@@ -25,6 +25,6 @@ func TestProbesMeasureTheRoundTripWithoutACommonClock(t *testing.T) {
 			sendProbe(&local, &remote, outgoingDelay)
 			sendProbe(&remote, &local, incomingDelay)
 		}
-		require.InEpsilon(t, outgoingDelay+incomingDelay, local.roundTripTime, 0.01)
+		require.InEpsilon(t, outgoingDelay+incomingDelay, local.computeTailLocked(), 0.01)
 	})
 }

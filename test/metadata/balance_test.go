@@ -15,6 +15,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/node"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -75,6 +76,80 @@ func TestMostlyPausedServerLeadsNothingUntilItRecovers(t *testing.T) {
 		stopPauses()
 		f.waitForLedCount(paused, time.Minute, func(count float64) bool { return count > 0 })
 		f.requireContents()
+	})
+}
+
+// startPausing stalls node for pauseDuration of every period, until stop is called.
+func (f *fixture) startPausing(node *simcluster.Node, pauseDuration, period time.Duration) (stop func()) {
+	return f.startRepeating(period-pauseDuration, func() {
+		f.Network.Stall(node.Config.Name)
+		time.Sleep(pauseDuration)
+		f.Network.Resume(node.Config.Name)
+	})
+}
+
+func (f *fixture) listSlowNodes() (names []string) {
+	status, err := f.GetStatus()
+	require.NoError(f.t, err)
+	for _, reported := range status.Nodes {
+		if reported.IsSlow {
+			names = append(names, reported.Name)
+		}
+	}
+	return names
+}
+
+func TestIntermittentlyPausedServerIsMarkedSlow(t *testing.T) {
+	for _, cycle := range []struct{ pauseDuration, period time.Duration }{
+		{50 * time.Millisecond, 100 * time.Millisecond},
+		{35 * time.Millisecond, 47 * time.Millisecond},
+		{60 * time.Millisecond, 230 * time.Millisecond},
+		{100 * time.Millisecond, 500 * time.Millisecond},
+		{250 * time.Millisecond, 1300 * time.Millisecond},
+	} {
+		t.Run(fmt.Sprintf("%s of %s", cycle.pauseDuration, cycle.period), func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) {
+				f.waitForPreferredLeaders()
+				paused := f.GetLeader(protocol.ControlGroupID)
+				defer f.startWriting()()
+				defer f.startPausing(paused, cycle.pauseDuration, cycle.period)()
+				f.waitForLedCount(paused, 20*time.Second, func(count float64) bool { return count == 0 })
+				require.Equal(t, []string{paused.Config.Name}, f.listSlowNodes())
+			})
+		})
+	}
+}
+
+// startWriting puts small objects in an open loop, so that Raft messages are not all in phase with the ticks.
+func (f *fixture) startWriting() (stop func()) {
+	var writers sync.WaitGroup
+	putCount := 0
+	stopLoop := f.startRepeating(37*time.Millisecond, func() {
+		putCount++
+		key := fmt.Sprintf("load-%d", putCount)
+		writers.Go(func() {
+			_, err := f.store.Put(f.t.Context(), bucketName, key, bytes.NewReader(nil), client.PutOptions{})
+			assert.NoError(f.t, err)
+		})
+	})
+	return func() {
+		stopLoop()
+		writers.Wait()
+	}
+}
+
+func TestNoServerIsMarkedSlowWhenAllAreDelayed(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.waitForPreferredLeaders()
+		defer f.startWriting()()
+		for index, server := range f.ListNodes(config.RoleMetadata) {
+			pauseDuration := time.Duration(31+14*index) * time.Millisecond
+			defer f.startPausing(server, pauseDuration, 2*pauseDuration)()
+		}
+		for range 30 {
+			time.Sleep(time.Second)
+			require.Empty(t, f.listSlowNodes())
+		}
 	})
 }
 

@@ -30,8 +30,10 @@ func listFaultBenchmarks() []runner.Benchmark {
 		newOpenLoopBenchmark("Normal/30", moderateLoad),
 		newBenchmark("Failover/kill", benchmarkFailover, syscall.SIGKILL),
 		newBenchmark("Failover/pause", benchmarkFailover, syscall.SIGSTOP),
-		newBenchmark("SlowServer/storage", benchmarkSlowServer, "storage"),
-		newBenchmark("SlowServer/metadata", benchmarkSlowServer, "metadata"),
+		newBenchmark("SlowServer/storage", benchmarkSlowServer, dutyCycle{"storage", 90, 100}),
+		newBenchmark("SlowServer/metadata", benchmarkSlowServer, dutyCycle{"metadata", 90, 100}),
+		newBenchmark("SlowServer/metadata-50-of-100", benchmarkSlowServer, dutyCycle{"metadata", 50, 100}),
+		newBenchmark("SlowServer/metadata-100-of-500", benchmarkSlowServer, dutyCycle{"metadata", 100, 500}),
 		newBenchmark("Stall/storage", benchmarkPause, pausedProcesses{"storage", defaults.StorageNodeCount}),
 		newBenchmark("Stall/metadata", benchmarkPause, pausedProcesses{"metadata", defaults.MetadataNodeCount}),
 		newBenchmark("Stall/generator", benchmarkPause, pausedProcesses{role: "generator"}),
@@ -73,17 +75,23 @@ func benchmarkFailover(b *testing.B, signal syscall.Signal) {
 	}, rateFlag)
 }
 
-// benchmarkSlowServer lets one server run for 10 ms of every 100, which is too often for failure detection.
-func benchmarkSlowServer(b *testing.B, role string) {
+// dutyCycle pauses one server of role for pauseMs of every periodMs.
+type dutyCycle struct {
+	role              string
+	pauseMs, periodMs int
+}
+
+// benchmarkSlowServer pauses one server repeatedly, each time too briefly for failure detection.
+func benchmarkSlowServer(b *testing.B, cycle dutyCycle) {
 	rateFlag := getRateFlag(b, moderateLoad)
 	c := startCluster(b, nil)
-	process := c.ListNodes(role)[0].Process
+	process := c.ListNodes(cycle.role)[0].Process
 	c.measure(func() {
 		repeatDuringLoad(func() {
 			process.Signal(syscall.SIGSTOP)
-			time.Sleep(90 * time.Millisecond)
+			time.Sleep(time.Duration(cycle.pauseMs) * time.Millisecond)
 			process.Signal(syscall.SIGCONT)
-			time.Sleep(10 * time.Millisecond)
+			time.Sleep(time.Duration(cycle.periodMs-cycle.pauseMs) * time.Millisecond)
 		})
 	}, rateFlag)
 }

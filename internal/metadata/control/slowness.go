@@ -9,7 +9,7 @@ import (
 
 const (
 	// A server is delayed while its replication delay exceeds both minSlowDelay and slowDelayFactor times the median.
-	minSlowDelay    = 40 * time.Millisecond
+	minSlowDelay    = 20 * time.Millisecond
 	slowDelayFactor = 4
 	// A server is slow once it was delayed in slowScore more of the recent observations than it was not.
 	slowScore = 4
