@@ -288,7 +288,7 @@ type HeartbeatRequest struct {
 	// NAME=VALUE for each kernel setting that should change.
 	RecommendedSysctls []string      `protobuf:"bytes,25,rep,name=recommended_sysctls,json=recommendedSysctls,proto3" json:"recommended_sysctls,omitempty"`
 	Divergences        []*Divergence `protobuf:"bytes,11,rep,name=divergences,proto3" json:"divergences,omitempty"`
-	// Metadata servers: the recent duration of a log write, plus the round-trip time to the nearest Raft peer.
+	// Metadata servers: the recent duration of a log write, plus the tail round-trip time to the median Raft peer.
 	ReplicationDelayUs uint64 `protobuf:"varint,20,opt,name=replication_delay_us,json=replicationDelayUs,proto3" json:"replication_delay_us,omitempty"`
 	// Repeats Node.mount_point, for the same reason as revision.
 	MountPoint string `protobuf:"bytes,30,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
