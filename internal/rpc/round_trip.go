@@ -9,14 +9,13 @@ import (
 )
 
 const (
-	// probeInterval is short, so that a batch that is sent during a brief pause of its receiver carries a probe.
-	probeInterval      = 10 * time.Millisecond
+	// probeInterval is below the heartbeat interval of multiraft, so an idle link is probed with each heartbeat.
+	probeInterval      = 40 * time.Millisecond
 	maxRoundTripSample = time.Second
-	// The tail round-trip time is the tailRank-th largest of the maxima of the last bucketCount time buckets. A mean
-	// or a percentile of the samples would hide pauses, because a paused server causes less traffic.
-	bucketDuration = 100 * time.Millisecond
-	bucketCount    = 20
-	tailRank       = 3
+	// The tail round-trip time is the tailRank-th longest of the last roundTripSampleCount samples: about the 90th
+	// percentile of 1.5 s. A mean would hide intermittent pauses: 50 ms in every 100 add only 12.5 ms to it.
+	roundTripSampleCount = 32
+	tailRank             = 3
 )
 
 // SendWithProbe is Send for a stream of batches that also measures the link. The handler's message is a
@@ -56,44 +55,19 @@ type roundTripMeter struct {
 	mutex sync.Mutex
 	// startTime is the origin of RoundTripProbe.clock_ns. It is zero until the first probe is sent.
 	startTime time.Time
-	// buckets is a ring buffer, indexed by roundTripBucket.index modulo bucketCount and last written at sampleTime.
-	buckets    [bucketCount]roundTripBucket
+	// samples is a ring buffer of round-trip times, last written at sampleTime. Unused entries are 0.
+	samples    [roundTripSampleCount]time.Duration
+	nextIndex  int
 	sampleTime time.Time
 	// peerStartTime is the peer's startTime plus the one-way delay. It is zero until a probe arrives.
 	peerStartTime time.Time
 	probeTime     time.Time
 }
 
-// roundTripBucket summarizes the round trips that started in the index-th bucketDuration after startTime.
-type roundTripBucket struct {
-	index     int64
-	maxSample time.Duration
-}
-
-func (m *roundTripMeter) computeBucketIndexLocked(at time.Time) int64 {
-	return max(int64(at.Sub(m.startTime)/bucketDuration), 0)
-}
-
-func (m *roundTripMeter) addSampleLocked(sample time.Duration, now time.Time) {
-	m.sampleTime = now
-	index := m.computeBucketIndexLocked(now.Add(-sample))
-	bucket := &m.buckets[index%bucketCount]
-	if bucket.index != index {
-		*bucket = roundTripBucket{index: index}
-	}
-	bucket.maxSample = max(bucket.maxSample, sample)
-}
-
 func (m *roundTripMeter) computeTailLocked() time.Duration {
-	currentIndex := m.computeBucketIndexLocked(time.Now())
-	var maxima [bucketCount]time.Duration
-	for slot, bucket := range m.buckets {
-		if currentIndex-bucket.index < bucketCount {
-			maxima[slot] = bucket.maxSample
-		}
-	}
-	slices.Sort(maxima[:])
-	return maxima[bucketCount-tailRank]
+	sorted := m.samples
+	slices.Sort(sorted[:])
+	return sorted[len(sorted)-tailRank]
 }
 
 // takeProbe returns a probe if one is due, and otherwise nil.
@@ -122,9 +96,11 @@ func (m *roundTripMeter) receiveProbe(probe *protocol.RoundTripProbe) {
 	defer m.mutex.Unlock()
 	now := time.Now()
 	m.peerStartTime = now.Add(-time.Duration(probe.ClockNs))
-	if (probe.EchoNs != 0) && !m.startTime.IsZero() {
+	if probe.EchoNs != 0 {
 		sample := now.Sub(m.startTime) - time.Duration(probe.EchoNs)
 		sample = min(max(sample, 0), maxRoundTripSample)
-		m.addSampleLocked(sample, now)
+		m.sampleTime = now
+		m.samples[m.nextIndex] = sample
+		m.nextIndex = (m.nextIndex + 1) % len(m.samples)
 	}
 }

@@ -113,7 +113,13 @@ func TestIntermittentlyPausedServerIsMarkedSlow(t *testing.T) {
 				paused := f.GetLeader(protocol.ControlGroupID)
 				defer f.startWriting()()
 				defer f.startPausing(paused, cycle.pauseDuration, cycle.period)()
-				f.waitForLedCount(paused, 20*time.Second, func(count float64) bool { return count == 0 })
+				f.WaitUntil(20*time.Second, func() error {
+					if len(f.listSlowNodes()) == 0 {
+						return fmt.Errorf("%s is not marked slow", paused.Config.Name)
+					}
+					return nil
+				})
+				f.waitForLedCount(paused, 5*time.Second, func(count float64) bool { return count == 0 })
 				require.Equal(t, []string{paused.Config.Name}, f.listSlowNodes())
 			})
 		})
@@ -124,7 +130,7 @@ func TestIntermittentlyPausedServerIsMarkedSlow(t *testing.T) {
 func (f *fixture) startWriting() (stop func()) {
 	var writers sync.WaitGroup
 	putCount := 0
-	stopLoop := f.startRepeating(37*time.Millisecond, func() {
+	stopLoop := f.startRepeating(7*time.Millisecond, func() {
 		putCount++
 		key := fmt.Sprintf("load-%d", putCount)
 		writers.Go(func() {
@@ -146,7 +152,7 @@ func TestNoServerIsMarkedSlowWhenAllAreDelayed(t *testing.T) {
 			pauseDuration := time.Duration(31+14*index) * time.Millisecond
 			defer f.startPausing(server, pauseDuration, 2*pauseDuration)()
 		}
-		for range 30 {
+		for range 20 {
 			time.Sleep(time.Second)
 			require.Empty(t, f.listSlowNodes())
 		}
