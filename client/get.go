@@ -13,6 +13,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/base/tracing"
+	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -104,8 +105,9 @@ func (c *Client) openReader(
 	}
 	startTime := time.Now()
 	info, response, err := c.lookUpInfo(ctx, t, request, onProvisional)
-	if (err == nil) && (options.IfVersion == 0) && (time.Since(response.requestedAt) >= c.getSettings().ReadLease()) {
-		// The reply arrived after its lease had expired, so its version may have been reclaimed.
+	// A reply that took a whole lease may name a reclaimed version. A late lookup must not reopen a read session.
+	hasExpired := (err == nil) && (time.Since(response.requestedAt) >= c.getSettings().ReadLease())
+	if hasExpired && (options.IfVersion == 0) && (readsession.GetAccess(ctx).ReaderID == 0) {
 		info, response, err = c.lookUpInfo(ctx, t, request, nil)
 	}
 	if err != nil {

@@ -117,6 +117,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [The baseline](baseline.md)
 - [v0.2.0 against v0.1.0 on one machine](steady-state-runs.md)
 - [`peak` on disk: the bound, and a CPU regression](disk-bound.md)
+- [Expired leases and intermittent pauses](pauses.md)
 - [The slowest requests and the background work](tail-latency.md)
 - [One machine with v0.1.0 and v0.2.0](earlier-figures.md)
 - [Bottlenecks on the way to 240 servers](fleet.md)

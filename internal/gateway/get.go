@@ -10,6 +10,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // maxGetRestarts bounds the restarts of one GetObject. Each follows a whole read lease without progress.
@@ -34,15 +35,24 @@ func (c *call) headObject() error {
 	return err
 }
 
-// getObject evaluates the whole request again if the read lease expires before the status is sent. The client has
-// then received nothing, so the effect is that of its own retry after a 503, also on the range guard.
+// getObject evaluates the whole request again if the read lease expires before the status is sent.
+//
+// A restart never opens a read session: the client may have abandoned this request, and be reading ranges of the old
+// version through another gateway. So a range that opens one fails with 503, and the client's retry opens it.
 func (c *call) getObject() error {
+	requested := parseRange(c.request.Header.Get("Range"))
+	step := c.selectGetStep(requested)
 	initialHeader := maps.Clone(c.response.Header())
 	initialReservationCount := len(c.reservations)
 	for restartCount := 0; ; restartCount++ {
-		err := c.sendCurrentVersion()
+		err := c.sendCurrentVersion(requested, step)
 		canRestart := errors.Is(err, client.ErrReadLeaseExpired) && (c.status == 0) && !c.isVersionPinned()
 		if !canRestart || (restartCount == maxGetRestarts) {
+			return err
+		}
+		if (requested == nil) && !c.query.Has("partNumber") {
+			step = protocol.ReadStep_READ_STEP_NONE
+		} else if step != protocol.ReadStep_READ_STEP_CONTINUE {
 			return err
 		}
 		clear(c.response.Header())
@@ -60,10 +70,9 @@ func (c *call) isVersionPinned() bool {
 	return (header["If-Match"] != nil) || (header["If-Unmodified-Since"] != nil) || (header["If-Range"] != nil)
 }
 
-func (c *call) sendCurrentVersion() error {
-	requested := parseRange(c.request.Header.Get("Range"))
+func (c *call) sendCurrentVersion(requested *client.Range, step protocol.ReadStep) error {
 	options := client.GetOptions{Range: requested, IncludeParts: c.query.Has("partNumber")}
-	ctx := c.newReadContext(c.selectGetStep(requested))
+	ctx := c.newReadContext(step)
 	reader, err := c.Client.Get(ctx, c.bucket, c.key, options)
 	if errors.Is(err, client.ErrInvalidRange) {
 		// Conditions take precedence over the range, and they need the object's attributes.

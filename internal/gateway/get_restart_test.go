@@ -44,9 +44,38 @@ func TestGetObjectRestartsIfLeaseExpiresBeforeStatus(t *testing.T) {
 		require.Equal(f, computeETag(newData), response.header.Get("ETag"))
 		require.Empty(f, response.header.Get("X-Amz-Meta-Old"))
 		require.NotEmpty(f, response.header.Get("X-Amz-Request-Id"))
-		require.Equal(f, newData[len(newData)-10:], suffix.receive().requireStatus(http.StatusPartialContent).body)
+		suffix.receive().requireStatus(http.StatusServiceUnavailable)
 		unmodified.receive().requireStatus(http.StatusNotModified)
 		pinned.receive().requireStatus(http.StatusServiceUnavailable)
 		continued.receive().requireStatus(http.StatusPreconditionFailed)
+	})
+}
+
+// The reader has abandoned a GET at a partitioned gateway, and reads ranges through another one.
+func TestRestartOfAbandonedGetReopensNoSession(t *testing.T) {
+	const readLease = time.Second
+	configure := func(options *simcluster.Options) { options.Settings.ReadLease.Duration = readLease }
+	runWithOptions(t, "http", configure, func(f *fixture) {
+		oldData := testutil.GenerateBytes(2 << 20)
+		f.put("/runs/key", oldData)
+		guarded := f.withReadWriteKey()
+		gatewayName := f.cluster.ListNodes(config.RoleGateway)[0].Config.Name
+		for _, node := range f.cluster.ListNodes(config.RoleStorage) {
+			f.cluster.Network.Block(gatewayName, node.Config.Name)
+		}
+		const line = "GET /runs/key"
+		abandoned := guarded.dial().sendHeader(line, "Range: bytes=0-99")
+		abandonedWhole := guarded.dial().sendHeader(line)
+		time.Sleep(100 * time.Millisecond)
+		f.cluster.Network.Isolate(gatewayName)
+
+		retrying := guarded.viaGateway(1)
+		retrying.send(line, nil, "Range: bytes=0-99").requireStatus(http.StatusPartialContent)
+		f.viaGateway(1).put("/runs/key", oldData[1:])
+		time.Sleep(15 * readLease)
+		f.cluster.Network.Heal()
+		abandoned.receive()
+		abandonedWhole.receive().requireOK()
+		retrying.send(line, nil, "Range: bytes=100-199").requireStatus(http.StatusPreconditionFailed)
 	})
 }

@@ -1,0 +1,29 @@
+# Expired leases and intermittent pauses
+
+## Restarting a get
+
+A get that was paused for a whole read lease failed if its key had been overwritten, even before its first byte.
+
+Restarting inside `Reader` until the first `Read` or `Info` was rejected: a program may call `Get`, overwrite the key, and then read.
+So only calls that contain both the lookup and the first byte restart: `GetFile`, the new `GetTo`, and GetObject.
+
+The gateway first repeated the request unchanged, on the argument that this equals a retry after a 503. That was wrong: a client does not
+retry a request that it has abandoned. The restart reopened its read session, and its ranges through another gateway mixed two versions.
+A restart now opens no session.
+
+## Detecting short pauses
+
+A metadata server that was paused for 50 ms in every 100 was never marked slow. That adds 12.5 ms to the mean round trip, and the limit was 40 ms.
+It now reports the third longest of its last 32 round trips, to its median peer instead of its nearest, and the limit is 20 ms.
+The factor of 4 over the servers' median is unchanged, and keeps a uniformly delayed cluster unmarked. These parts were not measured separately.
+
+`bin/latency SlowServer/metadata-50 --capacity 10000 --keys 5000 --warmup 20s --count 3`: 3,000 ops/s for 30 s, alternately, on 8 cores of a busy machine.
+
+| | get p99, ms | put p99, ms |
+|---|---|---|
+| mean | 58.1, 55.6, 54.8 | 62.2, 58.6, 56.8 |
+| percentile | 10.9, 9.0, 10.5 | 13.5, 11.5, 12.6 |
+
+Probes travel with Raft's messages, and a paused server causes fewer of those. In a simulation with 27 puts a second and pauses exactly in phase
+with Raft's ticks, the server stayed unmarked; with 143 it is marked. Two attempts did not fix that case and were removed: random probe intervals, and
+maxima of 100 ms buckets (commit "Take the tail round-trip time from time buckets").
