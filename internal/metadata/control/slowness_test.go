@@ -30,7 +30,7 @@ func TestOnlyPersistentOutlierIsMarkedSlow(t *testing.T) {
 		}
 		return slowNodeIDs
 	}
-	require.Empty(t, reportDelays(time.Minute, 30, 1, 1, 1, 1), "below minSlowDelay")
+	require.Empty(t, reportDelays(time.Minute, 19, 1, 1, 1, 1), "below minSlowDelay")
 	require.Empty(t, reportDelays(time.Minute, 400, 100, 150, 120, 90), "all are congested")
 	require.Empty(t, reportDelays(3*time.Second, 900, 1, 1, 1, 1), "one pause")
 	require.Empty(t, reportDelays(time.Minute, 1, 1, 1, 1, 1))
