@@ -24,6 +24,8 @@ The factor of 4 over the servers' median is unchanged, and keeps a uniformly del
 | mean | 58.1, 55.6, 54.8 | 62.2, 58.6, 56.8 |
 | percentile | 10.9, 9.0, 10.5 | 13.5, 11.5, 12.6 |
 
-Probes travel with Raft's messages, and a paused server causes fewer of those. In a simulation with 27 puts a second and pauses exactly in phase
-with Raft's ticks, the server stayed unmarked; with 143 it is marked. Two attempts did not fix that case and were removed: random probe intervals, and
-maxima of 100 ms buckets (commit "Take the tail round-trip time from time buckets").
+Probes travel with Raft's messages, and a paused server causes fewer of those. At a fixed interval they also stay in phase with the pauses:
+in a simulation with 143 puts a second, pauses of 50 ms in 100 and of 35 in 47 were missed. With random intervals, 10 of 10 runs detect both.
+
+With 27 puts a second and pauses of 50 ms in 100, a multiple of Raft's tick, the server still stays unmarked. Maxima of 100 ms buckets did not
+fix that and were removed (commit "Take the tail round-trip time from time buckets").

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -9,11 +10,12 @@ import (
 )
 
 const (
-	// probeInterval is below the heartbeat interval of multiraft, so an idle link is probed with each heartbeat.
+	// probeInterval is the mean of a random interval. With a fixed one, the probes would stay in phase with Raft's
+	// ticks, and could always miss a periodic pause.
 	probeInterval      = 40 * time.Millisecond
 	maxRoundTripSample = time.Second
 	// The tail round-trip time is the tailRank-th longest of the last roundTripSampleCount samples: about the 90th
-	// percentile of 1.5 s. A mean would hide intermittent pauses: 50 ms in every 100 add only 12.5 ms to it.
+	// percentile of 2 s. A mean would hide intermittent pauses: 50 ms in every 100 add only 12.5 ms to it.
 	roundTripSampleCount = 32
 	tailRank             = 3
 )
@@ -61,7 +63,7 @@ type roundTripMeter struct {
 	sampleTime time.Time
 	// peerStartTime is the peer's startTime plus the one-way delay. It is zero until a probe arrives.
 	peerStartTime time.Time
-	probeTime     time.Time
+	nextProbeTime time.Time
 }
 
 func (m *roundTripMeter) computeTailLocked() time.Duration {
@@ -75,13 +77,13 @@ func (m *roundTripMeter) takeProbe() *protocol.RoundTripProbe {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
-	if now.Sub(m.probeTime) < probeInterval {
+	if !now.After(m.nextProbeTime) {
 		return nil
 	}
 	if m.startTime.IsZero() {
 		m.startTime = now.Add(-time.Nanosecond) // A clock_ns of 0 means that there is no probe.
 	}
-	m.probeTime = now
+	m.nextProbeTime = now.Add(rand.N(2 * probeInterval))
 	probe := &protocol.RoundTripProbe{ClockNs: now.Sub(m.startTime).Nanoseconds()}
 	if !m.peerStartTime.IsZero() {
 		probe.EchoNs = now.Sub(m.peerStartTime).Nanoseconds()
