@@ -3,6 +3,7 @@ package stripeio
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -48,6 +49,19 @@ func (c *call) isHedged() bool { return c.hedgeCost > 0 }
 
 func (c *call) isSuccessful() bool {
 	return !c.isInFlight && c.err == nil && !c.response.IsRedirect && c.response.QueueLength == 0
+}
+
+// hasServerFailed reports whether the call has an error that later requests to its server may get too.
+func (c *call) hasServerFailed() bool {
+	if c.isInFlight || (c.err == nil) || errors.Is(c.err, rpc.ErrLocalResource) {
+		return false
+	}
+	switch protocol.GetCode(c.err) {
+	case protocol.Code_DISK_FULL, protocol.Code_DISK_OFFLINE, protocol.Code_UNAVAILABLE, protocol.Code_OUTCOME_UNKNOWN:
+		// A cache also returns the errors of the fragment's own server.
+		return c.cacheNode == nil
+	}
+	return false
 }
 
 // batch runs the calls of one operation without a goroutine each, and wakes its

@@ -170,3 +170,14 @@ func TestStalledTransfersWakeRarely(t *testing.T) {
 		require.Less(f.t, ctx.checkCount, 40)
 	})
 }
+
+func TestFailingServerIsAvoided(t *testing.T) {
+	runWithServers(t, func(f *fixture) {
+		const pairCount = 600
+		stripes := f.warmUp()
+		f.update(func() { f.failures[1] = protocol.Errorf(protocol.Code_DISK_OFFLINE, "injected") })
+		requestCount := f.countRequests(func() { f.runLoad(stripes, pairCount) })
+		t.Logf("%d requests; %d without failures", requestCount, 6*pairCount)
+		require.Less(f.t, requestCount, 6*pairCount*101/100)
+	})
+}

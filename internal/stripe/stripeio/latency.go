@@ -36,7 +36,7 @@ func (w *latencyWindow) addSample(latency time.Duration) {
 
 // Slowness is the base-2 logarithm of a latency relative to that of the other servers.
 const (
-	// A request that lost against its hedge counts as maxSlownessSample, since its latency is unknown.
+	// A request that failed, or lost against its hedge, counts as maxSlownessSample, since its latency is unknown.
 	minSlownessSample, maxSlownessSample = -1.0, 4.0
 	// With this weight four lost requests in a row make a server slow, and isolated ones do not.
 	slownessSampleWeight = 1.0 / 8

@@ -270,7 +270,6 @@ func (r *reading) recordCall(read *call) {
 		return
 	}
 	r.failed |= 1 << read.fragmentIndex
-	r.tracker.recordFailure(read)
 	if protocol.GetCode(read.err) == protocol.Code_OVERLOADED {
 		// The replacement displaces a hedge. It is sent even without budget, since each disk fails a read only once.
 		r.acquireBudget(1)

@@ -114,7 +114,7 @@ func (r *reading) chooseSource(fragmentIndex int) source {
 		cost:          rand.Float64(),
 	}
 	// A cache could not be filled from a failed disk.
-	if r.copyCount <= 1 || chosen.health >= suspect {
+	if r.copyCount <= 1 || chosen.health == down {
 		return chosen
 	}
 	if !r.redirected.has(fragmentIndex) && rand.N(r.copyCount) == 0 {
@@ -122,7 +122,7 @@ func (r *reading) chooseSource(fragmentIndex int) source {
 	}
 	cacheNode := r.caches.GetCache(r.stripe, fragmentIndex, rand.N(r.copyCount-1))
 	cacheHealth := r.transfer.getServerHealth(r.tracker, cacheNode, 0)
-	if cacheHealth < suspect {
+	if cacheHealth != down {
 		chosen.cacheNode = cacheNode
 		chosen.health = cacheHealth
 	}

@@ -141,7 +141,6 @@ func (s *staging) recordCall(completed *call) {
 		s.stripe.DiskIds[completed.fragmentIndex] = completed.diskID
 		s.missingCount--
 	default:
-		s.tracker.recordFailure(completed)
 		s.failedDiskIDs = append(s.failedDiskIDs, completed.diskID)
 		if protocol.GetCode(completed.err) == protocol.Code_DISK_FULL {
 			s.avoidClassOf(completed.diskID)
@@ -174,7 +173,7 @@ func (s *staging) startUnassigned() error {
 	pickers := s.transfer.getPickers()
 	if len(s.calls) == 0 {
 		diskIDs, _ := pickers.primary.PreferClass(s.class).Pick(len(s.fragments), nil, func(diskID uint32) bool {
-			return s.transfer.getHealth(pickers.view, s.tracker, diskID) >= suspect
+			return s.transfer.getHealth(pickers.view, s.tracker, diskID) == down
 		})
 		s.replaceSlowDisks(pickers, diskIDs, nil)
 		for index, diskID := range diskIDs {
@@ -274,10 +273,10 @@ func (s *staging) hedgeStragglers() {
 		if !s.isStraggler(s.transfer, pickers.view, straggler) {
 			continue
 		}
-		if (durableCount == 0) && (s.transfer.getHealth(pickers.view, s.tracker, straggler.diskID) < suspect) {
+		if (durableCount == 0) && (s.transfer.getHealth(pickers.view, s.tracker, straggler.diskID) != down) {
 			continue
 		}
-		diskID, err := s.pickDisk(pickers, straggler.fragmentIndex, suspect)
+		diskID, err := s.pickDisk(pickers, straggler.fragmentIndex, slow)
 		if err != nil {
 			continue
 		}

@@ -1,14 +1,10 @@
 package stripeio
 
 import (
-	"errors"
 	"math"
 	"math/bits"
 	"sync"
 	"time"
-
-	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 // journal/hedging.md gives the reasons for these values.
@@ -21,15 +17,12 @@ const (
 	hedgeFactor     = 1.5
 	bulkHedgeFactor = 3
 	// A hedged request is lost if it is unanswered after outlierFactor times the latency of the answered ones.
-	outlierFactor      = 2
-	minSuspectDuration = 20 * time.Millisecond
-	maxSuspectDuration = 2 * time.Second
+	outlierFactor = 2
 	// Size classes end at 64 KiB, 256 KiB, 1 MiB and 4 MiB.
 	sizeClassCount = 4
 )
 
-// tracker decides when reads, or writes, are hedged, and which disks they avoid.
-// Its maps hold at most one element for each server and disk of the cluster.
+// tracker decides when reads, or writes, are hedged, and which servers they avoid.
 type tracker struct {
 	minHedgeDelay time.Duration
 	budget        budget
@@ -37,15 +30,6 @@ type tracker struct {
 	mutex            sync.Mutex
 	latencies        [sizeClassCount]latencyWindow
 	slownessByNodeID map[uint32]slownessAverage
-	suspects         map[suspectKey]suspicion
-}
-
-// suspectKey has one field set.
-type suspectKey struct{ nodeID, diskID uint32 }
-
-type suspicion struct {
-	expiry   time.Time
-	duration time.Duration
 }
 
 func newTracker(minHedgeDelay time.Duration) tracker {
@@ -53,7 +37,6 @@ func newTracker(minHedgeDelay time.Duration) tracker {
 		minHedgeDelay:    minHedgeDelay,
 		budget:           budget{available: make(chan struct{}, 1)},
 		slownessByNodeID: map[uint32]slownessAverage{},
-		suspects:         map[suspectKey]suspicion{},
 	}
 }
 
@@ -92,20 +75,18 @@ func (t *tracker) recordSuccess(size int, calls []*call) {
 		case call.isSuccessful():
 			latency = call.latency
 			successCount++
-			delete(t.suspects, suspectKey{nodeID: call.nodeID})
-			delete(t.suspects, suspectKey{diskID: call.diskID})
 		case call.isInFlight && call.isHedged():
 			latency = now.Sub(call.startedAt)
-		default:
+		case !call.hasServerFailed():
 			continue
 		}
 		// The age of a lost request depends on the hedge delay, so it must not feed back into the median.
 		slowness := maxSlownessSample
-		if latency <= outlierFactor*maxLatency {
+		if call.hasServerFailed() || (latency > outlierFactor*maxLatency) {
+			refundCount += call.hedgeCost
+		} else {
 			window.addSample(latency)
 			slowness = math.Log2(float64(latency) / float64(baseline))
-		} else {
-			refundCount += call.hedgeCost
 		}
 		t.slownessByNodeID[call.nodeID] = t.slownessByNodeID[call.nodeID].addSample(slowness, now)
 	}
@@ -124,40 +105,10 @@ func getLatencyRange(calls []*call) (minLatency, maxLatency time.Duration) {
 	return minLatency, maxLatency
 }
 
-// recordFailure makes the call's disk or server a suspect, unless the error concerns only the request.
-func (t *tracker) recordFailure(failed *call) {
-	if errors.Is(failed.err, rpc.ErrLocalResource) {
-		return
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	switch protocol.GetCode(failed.err) {
-	case protocol.Code_DISK_FULL, protocol.Code_DISK_OFFLINE:
-		t.addSuspectLocked(suspectKey{diskID: failed.diskID})
-	case protocol.Code_UNAVAILABLE, protocol.Code_OUTCOME_UNKNOWN:
-		t.addSuspectLocked(suspectKey{nodeID: failed.nodeID})
-	}
-}
-
-// addSuspectLocked starts a suspicion, twice as long as the previous one unless a request has succeeded in between.
-func (t *tracker) addSuspectLocked(key suspectKey) {
-	previous := t.suspects[key]
-	if time.Now().Before(previous.expiry) {
-		return
-	}
-	duration := min(max(2*previous.duration, minSuspectDuration), maxSuspectDuration)
-	t.suspects[key] = suspicion{time.Now().Add(duration), duration}
-}
-
-// getHealth returns healthy, slow or suspect.
+// getHealth returns healthy or slow.
 func (t *tracker) getHealth(nodeID, diskID uint32) health {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, key := range [...]suspectKey{{nodeID: nodeID}, {diskID: diskID}} {
-		if found, isPresent := t.suspects[key]; isPresent && time.Until(found.expiry) > 0 {
-			return suspect
-		}
-	}
 	if t.slownessByNodeID[nodeID].isSlow() {
 		return slow
 	}

@@ -100,10 +100,8 @@ type health int
 
 const (
 	healthy health = iota
-	// slow: several recent requests took far longer on this server than on the others.
+	// slow: several recent requests failed, or took far longer on this server than on the others.
 	slow
-	// suspect: the disk or its server failed a moment ago.
-	suspect
 	down
 )
 
