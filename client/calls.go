@@ -180,7 +180,7 @@ func getStageName(command *protocol.Command) string {
 
 // sleepBeforeRetry waits for a jittered delay that doubles with retryIndex, and reports whether ctx is still active.
 func sleepBeforeRetry(ctx context.Context, retryIndex int) bool {
-	const minDelay, maxDoublingCount = 10 * time.Millisecond, 6
-	delay := minDelay << min(retryIndex, maxDoublingCount)
-	return async.Sleep(ctx, async.AddJitter(delay, 50, 100)) == nil
+	const minDelay = 10 * time.Millisecond
+	const maxDelay = 640 * time.Millisecond
+	return async.Sleep(ctx, async.ComputeBackoff(retryIndex, minDelay, maxDelay)) == nil
 }

@@ -33,10 +33,10 @@ type peer struct {
 	isDown     atomic.Bool
 	roundTrips roundTripMeter
 
-	mutex          sync.Mutex
-	dialError      error
-	reconnectDelay time.Duration
-	nextDialTime   time.Time
+	mutex            sync.Mutex
+	dialError        error
+	dialFailureCount int
+	nextDialTime     time.Time
 }
 
 // submit queues a call's frame, or a one-way frame if pending is nil. After an error the caller still owns f.
@@ -127,15 +127,18 @@ func (p *peer) getConnection(slotIndex int) (*clientConnection, error) {
 func (p *peer) recordSuccess() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.dialError, p.reconnectDelay, p.nextDialTime = nil, 0, time.Time{}
+	p.dialError = nil
+	p.dialFailureCount = 0
+	p.nextDialTime = time.Time{}
 	p.isDown.Store(false)
 }
 
 func (p *peer) recordFailure(err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.reconnectDelay = min(max(2*p.reconnectDelay, minReconnectDelay), maxReconnectDelay)
-	p.dialError, p.nextDialTime = err, time.Now().Add(async.AddJitter(p.reconnectDelay, 50, 100))
+	p.dialError = err
+	p.nextDialTime = time.Now().Add(async.ComputeBackoff(p.dialFailureCount, minReconnectDelay, maxReconnectDelay))
+	p.dialFailureCount++
 	if !errors.Is(err, ErrLocalResource) {
 		p.isDown.Store(true)
 	}

@@ -35,3 +35,13 @@ func AddJitter(duration time.Duration, minPercent, maxPercent int) time.Duration
 	percent := float64(minPercent) + rand.Float64()*float64(maxPercent-minPercent)
 	return time.Duration(float64(duration) * percent / 100)
 }
+
+// ComputeBackoff returns the delay before the retry with the given index, from 0: a random duration between
+// 50% and 100% of minDelay doubled retryIndex times, or of maxDelay if that is less.
+func ComputeBackoff(retryIndex int, minDelay, maxDelay time.Duration) time.Duration {
+	delay := maxDelay
+	if minDelay <= (maxDelay >> retryIndex) {
+		delay = minDelay << retryIndex
+	}
+	return AddJitter(delay, 50, 100)
+}

@@ -226,7 +226,7 @@ func (c *groupCall) recordFailure(address string, err error) (isFinal bool) {
 
 func (c *groupCall) computeBackoff(minBackoff time.Duration) time.Duration {
 	c.backoffCount++
-	return async.AddJitter(min(minBackoff<<min(c.backoffCount-1, 10), maxRetryInterval), 75, 125)
+	return async.ComputeBackoff(c.backoffCount-1, minBackoff, maxRetryInterval)
 }
 
 // checkBucket returns BUCKET_NOT_FOUND if the request was refused because its bucket is deleted.

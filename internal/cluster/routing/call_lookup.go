@@ -59,7 +59,7 @@ func (r *Router) CallLookup(
 func (r *Router) callOnRoute(
 	ctx context.Context, cache *leaderCache, request rpc.Request, lookup *protocol.LookupRequest,
 ) (isAnswered bool, err error) {
-	for backoff := minOverloadBackoff; ctx.Err() == nil; backoff = min(2*backoff, maxRetryInterval) {
+	for retryIndex := 0; ctx.Err() == nil; retryIndex++ {
 		leaderChanged := cache.watch()
 		route := r.getLookupRoute(ctx, cache)
 		address := r.chooseRouteAddress(route)
@@ -70,7 +70,7 @@ func (r *Router) callOnRoute(
 		err = r.tryOnce(ctx, address, request, leaderChanged)
 		code := protocol.GetCode(err)
 		if code == protocol.Code_OVERLOADED {
-			_ = async.Sleep(ctx, async.AddJitter(backoff, 75, 125))
+			_ = async.Sleep(ctx, async.ComputeBackoff(retryIndex, minOverloadBackoff, maxRetryInterval))
 			continue
 		}
 		return !isRetryable(err) && code != protocol.Code_UNAUTHENTICATED, err

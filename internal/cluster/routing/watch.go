@@ -27,18 +27,19 @@ const (
 )
 
 func (r *Router) watchMap() {
-	retryDelay, lastAddress := minWatchRetryDelay, ""
+	retryIndex := 0
+	lastAddress := ""
 	for r.ctx.Err() == nil {
 		startTime, view := time.Now(), r.view.Load()
 		var err error
 		lastAddress, err = r.pollMap(view, lastAddress)
 		r.setWatchError(err)
 		if r.view.Load() != view || err == nil && time.Since(startTime) >= watchWait/2 {
-			retryDelay = minWatchRetryDelay
+			retryIndex = 0
 			continue
 		}
-		_ = async.Sleep(r.ctx, async.AddJitter(retryDelay, 75, 125))
-		retryDelay = min(2*retryDelay, maxWatchRetryDelay)
+		_ = async.Sleep(r.ctx, async.ComputeBackoff(retryIndex, minWatchRetryDelay, maxWatchRetryDelay))
+		retryIndex++
 	}
 }
 

@@ -21,6 +21,8 @@ const (
 	maxRetryDelay = 500 * time.Millisecond
 	// maxRetryDuration bounds how long Stage waits for usable servers to appear.
 	maxRetryDuration = 10 * time.Second
+	// minRetryCount retries are made even if the first failure came after maxRetryDuration.
+	minRetryCount = 8
 )
 
 // staging is the state of one Stage call.
@@ -43,7 +45,7 @@ type staging struct {
 	isOverBudget bool
 	refusalCount int
 	lastFailure  error
-	retryDelay   time.Duration
+	retryCount   int
 	retryAt      time.Time
 }
 
@@ -198,11 +200,11 @@ func (s *staging) startUnassigned() error {
 }
 
 func (s *staging) scheduleRetry(cause error) error {
-	if s.retryDelay == maxRetryDelay && time.Since(s.startedAt) >= maxRetryDuration {
+	if (s.retryCount >= minRetryCount) && (time.Since(s.startedAt) >= maxRetryDuration) {
 		return cause
 	}
-	s.retryDelay = min(max(2*s.retryDelay, minRetryDelay), maxRetryDelay)
-	s.retryAt = time.Now().Add(async.AddJitter(s.retryDelay, 50, 100))
+	s.retryAt = time.Now().Add(async.ComputeBackoff(s.retryCount, minRetryDelay, maxRetryDelay))
+	s.retryCount++
 	s.failedDiskIDs = s.failedDiskIDs[:0]
 	s.isOverBudget = false
 	return nil
