@@ -121,7 +121,7 @@ func (r *reading) chooseSource(fragmentIndex int) source {
 		return chosen
 	}
 	cacheNode := r.caches.GetCache(r.stripe, fragmentIndex, rand.N(r.copyCount-1))
-	cacheHealth := r.transfer.getServerHealth(r.tracker, cacheNode, 0)
+	cacheHealth := r.transfer.getServerHealth(r.tracker, cacheNode)
 	if cacheHealth != down {
 		chosen.cacheNode = cacheNode
 		chosen.health = cacheHealth

@@ -106,7 +106,7 @@ func getLatencyRange(calls []*call) (minLatency, maxLatency time.Duration) {
 }
 
 // getHealth returns healthy or slow.
-func (t *tracker) getHealth(nodeID, diskID uint32) health {
+func (t *tracker) getHealth(nodeID uint32) health {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.slownessByNodeID[nodeID].isSlow() {

@@ -110,15 +110,15 @@ func (t *Transfer) getHealth(view *clustermap.View, tracker *tracker, diskID uin
 	if disk == nil || disk.IsOffline || disk.State == protocol.State_STATE_LOST {
 		return down
 	}
-	return t.getServerHealth(tracker, view.Node(disk.NodeId), diskID)
+	return t.getServerHealth(tracker, view.Node(disk.NodeId))
 }
 
-// getServerHealth ignores the map's record of the disk. diskID is 0 for a read from the server's cache.
-func (t *Transfer) getServerHealth(tracker *tracker, node *protocol.Node, diskID uint32) health {
+// getServerHealth ignores the states of the server's disks.
+func (t *Transfer) getServerHealth(tracker *tracker, node *protocol.Node) health {
 	if node == nil || node.IsDown || !t.router.Pool().IsResponsive(node.Address) {
 		return down
 	}
-	return tracker.getHealth(node.Id, diskID)
+	return tracker.getHealth(node.Id)
 }
 
 // isRefusal reports whether err concerns the caller's access, so that no other server would accept the request.
