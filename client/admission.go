@@ -12,11 +12,28 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+// The resources that are not those of one metadata server.
+var (
+	noResource     = admission.Resource{}
+	fragmentReads  = admission.Resource{Kind: admission.FragmentReads}
+	fragmentWrites = admission.Resource{Kind: admission.FragmentWrites}
+	listings       = admission.Resource{Kind: admission.Listings}
+)
+
+// getLeaderResource returns noResource while the shard of t has no known leader.
+func (c *Client) getLeaderResource(t target, kind admission.ResourceKind) admission.Resource {
+	address := c.router.GetLeaderAddress(c.getShardID(t))
+	if address == "" {
+		return noResource
+	}
+	return admission.Resource{Kind: kind, Address: address}
+}
+
 // admitOperation precedes the first request of an operation. See admission.Limiter.AdmitOperation.
-func (c *Client) admitOperation(ctx context.Context, t target, plan admission.Plan) (admission.Step, error) {
+func (c *Client) admitOperation(ctx context.Context, first, next admission.Resource) (admission.Step, error) {
 	span := tracing.StartSpan(ctx, "admission")
 	defer span.EndWait(nil)
-	step, err := c.limiter.AdmitOperation(ctx, c.router.GetLeaderAddress(c.getShardID(t)), plan)
+	step, err := c.limiter.AdmitOperation(ctx, first, next)
 	return step, convertAdmissionError(ctx, err)
 }
 
@@ -32,11 +49,12 @@ func convertAdmissionError(ctx context.Context, err error) error {
 
 // admitWrite lets the commit of staged content pass at once. Any other write is a new operation.
 func (c *Client) admitWrite(ctx context.Context, t target, command *protocol.Command) (admission.Step, error) {
+	commits := c.getLeaderResource(t, admission.Commits)
 	commit := command.GetCommit()
 	if (commit.GetStripe() != nil) || (commit.GetUploadId() != nil) {
-		return c.limiter.StartCommit(c.router.GetLeaderAddress(c.getShardID(t))), nil
+		return c.limiter.StartStep(ctx, commits), nil
 	}
-	return c.admitOperation(ctx, t, admission.MetadataOnly)
+	return c.admitOperation(ctx, commits, noResource)
 }
 
 // endStep passes the latency of a step to its window, unless the step failed.
@@ -59,13 +77,13 @@ type lookupResult struct {
 func (c *Client) admitAndLookUp(
 	ctx context.Context, t target, request *protocol.LookupRequest, onProvisional func(message []byte),
 ) (result lookupResult, err error) {
-	plan := admission.MetadataOnly
+	next := noResource
 	if request.Length > 0 {
-		plan = admission.MetadataThenStorage
+		next = fragmentReads
 	}
 	var step admission.Step
 	if request.WaitMs == 0 {
-		step, err = c.admitOperation(ctx, t, plan)
+		step, err = c.admitOperation(ctx, c.getLeaderResource(t, admission.Lookups), next)
 	}
 	if err != nil {
 		return lookupResult{}, err
@@ -82,7 +100,7 @@ func (c *Client) admitAndStage(ctx context.Context, t target, data []byte) (*pro
 	if err != nil {
 		return nil, err
 	}
-	step, err := c.admitOperation(ctx, t, admission.StorageThenMetadata)
+	step, err := c.admitOperation(ctx, fragmentWrites, c.getLeaderResource(t, admission.Commits))
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +113,7 @@ func (c *Client) admitAndStage(ctx context.Context, t target, data []byte) (*pro
 func (c *Client) readExtent(ctx context.Context, read plannedRead, isFirst bool) ([]*buffer.Buffer, error) {
 	var step admission.Step
 	if isFirst {
-		step = c.limiter.StartFetch()
+		step = c.limiter.StartStep(ctx, fragmentReads)
 	}
 	pieces, err := c.transfer.ReadExtent(ctx, read.stripe, read.extent)
 	endStep(step, read.extent.Length, err)

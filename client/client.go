@@ -32,17 +32,18 @@ const (
 	MaxPageSize    = protocol.MaxListEntries
 )
 
-// Defaults of Config.Timeout and WithMemoryLimit.
+// Defaults of Config.Timeout, WithMemoryLimit and WithMaxQueueDelay.
 const (
-	DefaultTimeout     = stripeio.DefaultTimeout
-	DefaultMemoryLimit = 256 << 20
+	DefaultTimeout       = stripeio.DefaultTimeout
+	DefaultMemoryLimit   = 256 << 20
+	DefaultMaxQueueDelay = admission.DefaultMaxQueueDelay
 )
 
 // Client is a connection to one cluster. It is safe for concurrent use.
 type Client struct {
 	router    *routing.Router
 	transfer  *stripeio.Transfer
-	limiter   *admission.Limiter
+	limiter   admission.Limiter
 	timeout   time.Duration
 	wallClock func() time.Time
 	logger    *slog.Logger
@@ -67,6 +68,12 @@ func WithMemoryLimit(limitBytes int64) Option {
 	return func(c *Client) { c.memory.setLimit(limitBytes) }
 }
 
+// WithMaxQueueDelay sets how long operations may wait for a saturated cluster before a queue that keeps growing
+// causes ErrOverloaded. With a delay above the timeout of the calls, none is refused.
+func WithMaxQueueDelay(delay time.Duration) Option {
+	return func(c *Client) { c.limiter.MaxQueueDelay = delay }
+}
+
 // WithLogger sets the destination of diagnostic messages, which are otherwise discarded.
 func WithLogger(logger *slog.Logger) Option {
 	return func(c *Client) { c.logger = cmp.Or(logger, c.logger) }
@@ -82,6 +89,7 @@ func WithRouter(router *routing.Router) Option {
 func New(config Config, options ...Option) (*Client, error) {
 	c := &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), logger: slog.New(slog.DiscardHandler)}
 	c.memory.setLimit(DefaultMemoryLimit)
+	c.limiter.MaxQueueDelay = DefaultMaxQueueDelay
 	c.tracer.sampledFraction = 1
 	c.tracer.slowThreshold = DefaultSlowRequestThreshold
 	for _, option := range options {
@@ -100,7 +108,7 @@ func New(config Config, options ...Option) (*Client, error) {
 	c.signer = sigv4.NewSigner(config.AccessKey, config.SecretKey, sigv4.DefaultRegion)
 	c.transfer = stripeio.New(c.router)
 	c.transfer.Timeout = c.timeout
-	c.limiter = admission.NewLimiter(c.router.Pool(), c.timeout)
+	c.limiter.Timeout = c.timeout
 	return c, nil
 }
 

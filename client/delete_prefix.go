@@ -47,7 +47,7 @@ func (c *Client) DeletePrefix(
 	ctx context.Context, bucket, prefix string, options DeletePrefixOptions,
 ) (DeletedObjects, error) {
 	d := &prefixDeletion{client: c, bucket: bucket, prefix: joinKey(prefix, ""), report: options.Progress}
-	err := d.deleteAll(admission.WithClosedLoop(ctx))
+	err := d.deleteAll(admission.WithoutQueueBound(ctx))
 	deleted := DeletedObjects{ObjectCount: d.progress.DoneFileCount, TotalBytes: d.progress.DoneBytes}
 	return deleted, wrapError("delete", bucket, prefix, err)
 }

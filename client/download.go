@@ -43,7 +43,7 @@ type DownloadOptions struct {
 func (c *Client) Download(
 	ctx context.Context, bucket, prefix, directory string, options DownloadOptions,
 ) (RunInfo, error) {
-	run, err := c.downloadRun(admission.WithClosedLoop(ctx), bucket, prefix, directory, options)
+	run, err := c.downloadRun(admission.WithoutQueueBound(ctx), bucket, prefix, directory, options)
 	if err != nil {
 		return RunInfo{}, wrapError("download", bucket, prefix, convertLocalError(ctx, err))
 	}

@@ -141,9 +141,9 @@ func mergeShardPages[Entry any](ctx context.Context, c *Client, bucketID uint32,
 ) (entries []Entry, isTruncated bool, err error) {
 	ctx, cancel := c.limitStep(ctx)
 	defer cancel()
-	step, err := c.limiter.AdmitListing(ctx)
+	step, err := c.admitOperation(ctx, listings, noResource)
 	if err != nil {
-		return nil, false, convertAdmissionError(ctx, err)
+		return nil, false, err
 	}
 	allShardIDs := listShardIDs(c.getSettings().ShardCount)
 	var mutex sync.Mutex

@@ -159,7 +159,7 @@ func TestWaitForAdmissionCausesNoLeaseRenewal(t *testing.T) {
 		var gets errgroup.Group
 		for range getCount {
 			gets.Go(func() error {
-				reader, err := f.store.Get(admission.WithClosedLoop(f.ctx), bucket, "key", client.GetOptions{})
+				reader, err := f.store.Get(admission.WithoutQueueBound(f.ctx), bucket, "key", client.GetOptions{})
 				if err != nil {
 					return err
 				}

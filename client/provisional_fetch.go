@@ -70,7 +70,7 @@ func (f *provisionalFetch) takePieces(ctx context.Context, read plannedRead) []*
 		return nil
 	}
 	// The slot is taken only now, so that a Reader that is not being read holds none.
-	step := f.client.limiter.StartFetch()
+	step := f.client.limiter.StartStep(ctx, fragmentReads)
 	pieces, err := f.extentRead.ReadPieces(ctx)
 	endStep(step, read.extent.Length, err)
 	return pieces

@@ -62,7 +62,7 @@ func (c *Client) Publish(
 	ctx context.Context, directory, bucket, prefix string, options PublishOptions,
 ) (RunInfo, error) {
 	p := &publication{client: c, bucket: bucket, prefix: prefix, options: options}
-	run, err := p.publishRun(admission.WithClosedLoop(ctx), directory)
+	run, err := p.publishRun(admission.WithoutQueueBound(ctx), directory)
 	if err != nil {
 		return RunInfo{}, wrapError("publish", bucket, prefix, err)
 	}

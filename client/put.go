@@ -242,7 +242,7 @@ func (s *StagedObject) stageUpload(ctx context.Context, reader *sourceReader, fi
 // createUpload sets uploadID.
 func (s *StagedObject) createUpload(ctx context.Context) error {
 	// The memory limit bounds the stripes in flight, so they hold no slot.
-	step, err := s.client.admitOperation(ctx, s.target, admission.StorageThenMetadata)
+	step, err := s.client.admitOperation(ctx, fragmentWrites, s.client.getLeaderResource(s.target, admission.Commits))
 	step.ReleaseSlots()
 	if err != nil {
 		return err

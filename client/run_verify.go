@@ -40,7 +40,7 @@ type verification struct {
 // PREFIX/manifest.json. It changes nothing, and reports all differences in one ErrVerificationFailed.
 func (c *Client) Verify(ctx context.Context, bucket, prefix string, options VerifyOptions) (RunInfo, error) {
 	v := &verification{client: c, bucket: bucket, prefix: prefix, options: options}
-	run, err := v.verifyRun(admission.WithClosedLoop(ctx))
+	run, err := v.verifyRun(admission.WithoutQueueBound(ctx))
 	if err == nil {
 		err = newRunError(ErrVerificationFailed, "these entries do not match the manifest", v.problems)
 	}

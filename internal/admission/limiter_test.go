@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"strconv"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,18 +18,15 @@ const (
 	roundTrip      = 2 * time.Millisecond
 )
 
-type testTransport struct{ class atomic.Uint32 }
+var (
+	leader  = Resource{Kind: Commits, Address: "leader"}
+	storage = Resource{Kind: FragmentWrites}
+)
 
-func (t *testTransport) GetShare() int                { return 1 }
-func (t *testTransport) SetLoadClass(class LoadClass) { t.class.Store(uint32(class)) }
-
-// model is one server with a Throttle and, behind it, a FIFO queue.
+// model is one server with a FIFO queue.
 type model struct {
 	server     *rate.Limiter
 	operations sync.WaitGroup
-	throttle   Throttle
-	// quietLimiter has an access key of its own.
-	quietLimiter *Limiter
 	// getLatency returns the time that a request takes after the queue.
 	getLatency func() time.Duration
 
@@ -47,7 +42,7 @@ type totals struct {
 
 func runModel(t *testing.T, test func(t *testing.T, m *model)) {
 	synctest.Test(t, func(t *testing.T) {
-		m := &model{server: rate.NewLimiter(serverCapacity, 1), quietLimiter: newLimiters(1)[0]}
+		m := &model{server: rate.NewLimiter(serverCapacity, 1)}
 		m.getLatency = func() time.Duration { return roundTrip }
 		defer m.operations.Wait()
 		test(t, m)
@@ -56,20 +51,16 @@ func runModel(t *testing.T, test func(t *testing.T, m *model)) {
 
 func newLimiters(count int) (limiters []*Limiter) {
 	for range count {
-		limiters = append(limiters, NewLimiter(&testTransport{}, time.Minute))
+		limiters = append(limiters, &Limiter{Timeout: time.Minute, MaxQueueDelay: DefaultMaxQueueDelay})
 	}
 	return limiters
 }
 
 func (m *model) runOperation(ctx context.Context, limiter *Limiter) error {
 	startTime := time.Now()
-	step, err := limiter.AdmitOperation(ctx, "leader", MetadataThenStorage)
+	step, err := limiter.AdmitOperation(ctx, leader, storage)
 	if err == nil {
-		keyID := strconv.FormatBool(limiter == m.quietLimiter)
-		ticket := m.throttle.AddRequest(keyID, 0, LoadClass(limiter.transport.(*testTransport).class.Load()))
-		ticket.WaitForSlot(ctx)
 		time.Sleep(m.server.Reserve().Delay() + m.getLatency())
-		ticket.EndRequest(true, 0)
 		step.RecordAnswer(0)
 	}
 	m.mutex.Lock()
@@ -118,7 +109,6 @@ func TestOpenLoopExcessIsRefused(t *testing.T) {
 				t.Logf("%d clients, load %g: %+v, then %+v", clientCount, load, during, after)
 				require.Greater(t, during.successCount, 5*serverCapacity*9/10)
 				require.Positive(t, during.refusalCount)
-				// Each of 150 clients needs 2.4 s for the minSheddingDemand operations that it always accepts.
 				require.Less(t, during.maxLatency, 3*time.Second)
 				require.Zero(t, during.errorCount+after.errorCount+after.refusalCount)
 				require.Less(t, after.maxLatency, 20*time.Millisecond)
@@ -171,7 +161,7 @@ func TestLastingLossOfCapacityIsRefused(t *testing.T) {
 		limiters := newLimiters(1)
 		m.runOpenLoop(t.Context(), limiters, 0.8, 10*time.Second)
 		m.server.SetLimit(serverCapacity / 2)
-		m.runOpenLoop(t.Context(), limiters, 0.8, maxStallDuration+3*time.Second)
+		m.runOpenLoop(t.Context(), limiters, 0.8, 13*time.Second)
 		during := m.runOpenLoop(t.Context(), limiters, 0.8, time.Second)
 		require.Positive(t, during.refusalCount)
 		require.Less(t, during.maxLatency, 500*time.Millisecond)
@@ -194,7 +184,7 @@ func TestClosedLoopAndBurstAreNotRefused(t *testing.T) {
 			m.operations.Wait()
 			require.Equal(t, callerCount*repeatCount, m.takeTotals().successCount)
 			require.Greater(t, float64(callerCount*repeatCount)/time.Since(startTime).Seconds(), 0.95*serverCapacity)
-			require.Zero(t, limiter.operationCount)
+			require.Zero(t, limiter.boundsByKey[""].openCount)
 		})
 	}
 }
@@ -207,21 +197,19 @@ func TestOtherKeyAndMarkedOperationPassDuringShedding(t *testing.T) {
 		m.operations.Go(func() { m.runOpenLoop(noisy, limiters, 3, 10*time.Second) })
 		for range 25 {
 			require.NoError(t, m.runOperation(WithKeyID(t.Context(), "quiet"), limiters[0]))
-			require.NoError(t, m.runOperation(WithClosedLoop(noisy), limiters[0]))
+			require.NoError(t, m.runOperation(WithoutQueueBound(noisy), limiters[0]))
 		}
 	})
 }
 
-// fillWindow gives the window of "leader" a limit of 1, and returns the step that holds its slot.
-func fillWindow(t *testing.T, limiter *Limiter) (step Step) {
-	for _, latency := range []time.Duration{0, roundTrip, 160 * time.Millisecond, 160 * time.Millisecond} {
-		time.Sleep(latency)
-		step.RecordAnswer(0)
-		var err error
-		step, err = limiter.AdmitOperation(t.Context(), "leader", MetadataOnly)
+// fillWindow returns the steps that hold all slots of leader.
+func fillWindow(t *testing.T, limiter *Limiter) (steps []Step) {
+	for range initialLimit {
+		step, err := limiter.AdmitOperation(t.Context(), leader, Resource{})
 		require.NoError(t, err)
+		steps = append(steps, step)
 	}
-	return step
+	return steps
 }
 
 func TestFullWindowBlocksOnlyNewOperationsAtItsServerAndExpires(t *testing.T) {
@@ -229,23 +217,25 @@ func TestFullWindowBlocksOnlyNewOperationsAtItsServerAndExpires(t *testing.T) {
 		limiter := newLimiters(1)[0]
 		stalled := fillWindow(t, limiter)
 		startTime := time.Now()
-		limiter.StartCommit("leader").ReleaseSlots()
-		step, err := limiter.AdmitOperation(t.Context(), "other", StorageThenMetadata)
+		limiter.StartStep(t.Context(), leader).ReleaseSlots()
+		step, err := limiter.AdmitOperation(t.Context(), storage, Resource{Kind: Commits, Address: "other"})
 		require.NoError(t, err)
 		step.ReleaseSlots()
 		require.Zero(t, time.Since(startTime))
 
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
-		_, err = limiter.AdmitOperation(ctx, "leader", StorageThenMetadata)
+		_, err = limiter.AdmitOperation(ctx, storage, leader)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 
-		step, err = limiter.AdmitOperation(t.Context(), "leader", StorageThenMetadata)
+		step, err = limiter.AdmitOperation(t.Context(), storage, leader)
 		require.NoError(t, err)
-		require.InDelta(t, minExpiryDelay, time.Since(startTime), float64(sweepInterval))
+		require.Less(t, time.Since(startTime), 500*time.Millisecond)
 		step.ReleaseSlots()
-		stalled.ReleaseSlots()
-		require.Zero(t, limiter.operationCount+limiter.windows["leader"].stepCount)
+		for _, step := range stalled {
+			step.ReleaseSlots()
+		}
+		require.Zero(t, limiter.boundsByKey[""].openCount+limiter.windows[leader].stepCount)
 	})
 }
 
@@ -253,10 +243,10 @@ func TestDistantClientIsNotLimited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := newLimiters(1)[0]
 		for range 10 {
-			step := limiter.StartCommit("leader")
+			step := limiter.StartStep(t.Context(), leader)
 			time.Sleep(400 * time.Millisecond)
 			step.RecordAnswer(0)
 		}
-		require.Equal(t, unlimited, limiter.windows["leader"].limit)
+		require.EqualValues(t, initialLimit, limiter.windows[leader].limit)
 	})
 }

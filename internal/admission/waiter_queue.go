@@ -29,6 +29,8 @@ type waiter struct {
 	element   *list.Element
 	// result receives one value when the waiter leaves the queue. nil means that it has a slot.
 	result chan error
+	// start is set only in a ProcessorQueue.
+	start func(Generation)
 }
 
 func (q *waiterQueue) addWaiter(keyID string) *waiter {
@@ -67,10 +69,12 @@ func (q *waiterQueue) removeWaiter(removed *waiter, result error) {
 }
 
 // admitNextWaiter requires that the queue is not empty.
-func (q *waiterQueue) admitNextWaiter() {
+func (q *waiterQueue) admitNextWaiter() *waiter {
 	queue := q.rotation.Front().Value.(*keyQueue)
 	q.rotation.MoveToBack(queue.rotationElement)
-	q.removeWaiter(queue.waiters.Front().Value.(*waiter), nil)
+	admitted := queue.waiters.Front().Value.(*waiter)
+	q.removeWaiter(admitted, nil)
+	return admitted
 }
 
 // getOldestWaiter returns the first waiter of a key, or nil, and the number of its waiters.
@@ -80,6 +84,26 @@ func (q *waiterQueue) getOldestWaiter(keyID string) (oldest *waiter, keyLength i
 		return nil, 0
 	}
 	return queue.waiters.Front().Value.(*waiter), queue.waiters.Len()
+}
+
+// getDelay returns how long the first waiter of a key has waited, or 0.
+func (q *waiterQueue) getDelay(keyID string, now time.Time) time.Duration {
+	oldest, _ := q.getOldestWaiter(keyID)
+	if oldest == nil {
+		return 0
+	}
+	return now.Sub(oldest.startTime)
+}
+
+// removeWaitersSince removes the waiters of a key that were added after startTime.
+func (q *waiterQueue) removeWaitersSince(keyID string, startTime time.Time, result error) {
+	for q.queuesByKey[keyID] != nil {
+		newest := q.queuesByKey[keyID].waiters.Back().Value.(*waiter)
+		if !newest.startTime.After(startTime) {
+			return
+		}
+		q.removeWaiter(newest, result)
+	}
 }
 
 // waitForResult returns the result of queued, or the error of ctx. The caller must not hold mutex, which guards q.

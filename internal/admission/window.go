@@ -5,177 +5,124 @@ import (
 	"time"
 )
 
+// journal/admission.md gives the reasons for these values.
 const (
 	// targetDelay is the queueing delay of one step above which a window shrinks.
 	targetDelay = 150 * time.Millisecond
-	// roundDuration is the minimum time between two adjustments of a window.
-	roundDuration = 50 * time.Millisecond
-	// A sample counts as at most maxSampleFactor target latencies, so that a few outliers do not shrink a window.
-	maxSampleFactor = 8
-	// An unlimited window gets a limit after this many consecutive slow rounds.
-	activationRoundCount = 2
-	// A limit expires when no step has been slow for expiryFactor times the latency of the latest slow step, and at
-	// least minExpiryDelay. So a failed server, whose steps do not end, blocks no operation for long.
-	expiryFactor     = 3
-	minExpiryDelay   = 500 * time.Millisecond
-	maxExpiryDelay   = 6 * time.Second
-	doublingInterval = 250 * time.Millisecond
-
-	maxIncreasePerAnswer = 0.5
-	// maxMetadataBaseLatency keeps a client that starts behind a long queue from taking it for the round trip.
-	maxMetadataBaseLatency = 500 * time.Millisecond
-
-	unlimited = math.MaxFloat64
+	// A step gets one target latency for each sampleBytes that it transfers.
+	sampleBytes = 256 << 10
+	// initialLimit is also restored once no answer has been slow for congestionRetention.
+	initialLimit        = 64
+	congestionRetention = 3 * time.Second
+	// Each round trip adds one slot, and another for every waitersPerSlot waiting operations. So the windows of
+	// competing clients converge, and one that has fallen behind catches up.
+	waitersPerSlot = 16
+	// The base latency is the minimum over one to two baseLatencyPeriods. maxBaseLatency keeps a standing queue from
+	// being taken for the round trip.
+	baseLatencyPeriod = time.Minute
+	maxBaseLatency    = 300 * time.Millisecond
 )
 
 // window is the congestion window of one resource. Limiter.mutex guards it.
 type window struct {
-	resource string
 	// limit bounds stepCount when an operation is admitted. Later steps of an admitted operation may exceed it.
+	// It is at least 1.
 	limit     float64
 	stepCount int
-	waiters   waiterQueue
-	// pendingIncrease is added to limit over several answers, so that it admits no burst.
-	pendingIncrease float64
+	// roundingOffset varies evenly from 0 to 1, so that the fraction of a small limit counts too.
+	roundingOffset float64
+	// reservedCount is the part of stepCount that is held for the next step of an operation.
+	reservedCount int
+	// Invariant: waiters is empty while a slot is free.
+	waiters waiterQueue
 
-	// baseLatency is the lowest latency of any step. It estimates the latency without a queue.
-	baseLatency time.Duration
-	// The steps that started before decreaseTime do not reflect the present limit.
-	decreaseTime   time.Time
-	expiryTime     time.Time
-	slowRoundCount int
-	round          round
+	// These are the lowest latencies since periodStartTime, and in the period before.
+	minLatency, previousMinLatency time.Duration
+	periodStartTime                time.Time
+	latestLatency                  time.Duration
+	// fastStartTime is the latest start of a step that was answered within its target.
+	fastStartTime time.Time
+	// congestionTime is that of the latest slow answer which no fast one had overtaken.
+	congestionTime time.Time
+
+	// admissionTime is when the latest operation got a slot.
+	admissionTime time.Time
+	// isProbeScheduled holds whenever an operation waits.
+	isProbeScheduled bool
 }
 
-// round accumulates the samples for one adjustment.
-type round struct {
-	startTime    time.Time
-	sampleCount  int
-	totalLatency time.Duration
-	maxStepCount int
+func newWindow() *window { return &window{limit: initialLimit, minLatency: maxBaseLatency} }
+
+func (w *window) hasFreeSlot() bool { return float64(w.stepCount+1) <= w.limit+w.roundingOffset }
+
+func (w *window) isCongested(now time.Time) bool {
+	return now.Sub(w.congestionTime) < congestionRetention
 }
 
-func (r *round) addSample(latency time.Duration, stepCount int) {
-	r.sampleCount++
-	r.totalLatency += latency
-	r.maxStepCount = max(r.maxStepCount, stepCount)
+// restoreLimit spares a client with few operations a slow start long after a congestion.
+func (w *window) restoreLimit(now time.Time) {
+	if (w.limit < initialLimit) && (w.waiters.length == 0) && !w.isCongested(now) {
+		w.limit = initialLimit
+	}
 }
 
-func (r *round) getMeanLatency() time.Duration { return r.totalLatency / time.Duration(r.sampleCount) }
-
-// scaleLatency makes the latency of a transfer above sampleBytes comparable to that of a smaller one.
-func scaleLatency(latency time.Duration, byteCount int) time.Duration {
-	return latency / time.Duration(max(byteCount/sampleBytes, 1))
+// updateBaseLatency takes a sample, and returns the estimated latency without a queue.
+func (w *window) updateBaseLatency(now time.Time, latency time.Duration) time.Duration {
+	if now.Sub(w.periodStartTime) >= baseLatencyPeriod {
+		w.periodStartTime = now
+		w.previousMinLatency = w.minLatency
+		w.minLatency = maxBaseLatency
+	}
+	w.minLatency = min(w.minLatency, latency)
+	return min(w.minLatency, w.previousMinLatency)
 }
 
-func newWindow(resource string) *window {
-	w := &window{resource: resource, limit: unlimited, baseLatency: maxMetadataBaseLatency}
-	if (resource == storageResource) || (resource == listingResource) {
-		w.baseLatency = math.MaxInt64
+// recordAnswer adjusts the limit for a step that stepCount still includes. The answers of one round trip together
+// move it to the value that would give the target latency, and at most halve or double it.
+func (w *window) recordAnswer(startTime, now time.Time, startStepCount, byteCount int) {
+	latency := max(now.Sub(startTime), 1)
+	w.latestLatency = latency
+	baseLatency := w.updateBaseLatency(now, latency)
+	targetLatency := (baseLatency + targetDelay) * time.Duration(max(byteCount/sampleBytes, 1))
+	if !startTime.Before(w.fastStartTime) {
+		if latency <= targetLatency {
+			w.fastStartTime = startTime
+		} else if startTime.After(w.fastStartTime) {
+			// No later step was fast, so this one is not an outlier. The unused part of the limit is withdrawn.
+			w.congestionTime = now
+			w.limit = min(w.limit, float64(w.stepCount+1))
+		}
 	}
-	return w
+	additiveIncrease := 1 + float64(w.waiters.length)/waitersPerSlot
+	targetLimit := float64(startStepCount)*float64(targetLatency)/float64(latency) + additiveIncrease
+	change := min(max(targetLimit/w.limit-1, -0.5), 1)
+	if latency <= targetLatency {
+		change = max(change, 0)
+	}
+	// Only a limit that is in use grows, so it also bounds the steps that start during a stall.
+	maxLimit := max(w.limit, initialLimit, float64(2*(w.stepCount+w.waiters.length)))
+	w.limit = min(max(w.limit+change, 1), maxLimit)
+	w.roundingOffset = math.Mod(w.roundingOffset+math.Phi, 1)
 }
 
-func (w *window) hasFreeSlot() bool { return float64(w.stepCount+1) <= w.limit }
-
-// expireLimit ends an expired limit. While operations wait, it doubles the limit instead: the silence may be that
-// of a long queue, which a whole backlog would make longer.
-func (w *window) expireLimit() {
-	if (w.limit == unlimited) || (time.Until(w.expiryTime) >= 0) {
-		return
+// growIfIdle follows the answer to a step that reserved a slot in w. If such operations end without a next step, as
+// gets of missing keys do, no answer would replace the slots that are reserved behind a stalled server.
+func (w *window) growIfIdle(now time.Time) {
+	isIdle := (w.stepCount == w.reservedCount) && !w.isCongested(now)
+	if isIdle && (w.limit < float64(2*w.stepCount)) {
+		w.limit++
 	}
-	if w.waiters.length == 0 {
-		w.limit = unlimited
-		return
-	}
-	w.limit *= 2
-	w.expiryTime = time.Now().Add(doublingInterval)
-	w.admitWaiters()
 }
 
-// recordSample takes the latency of a step that stepCount still includes.
-func (w *window) recordSample(startTime, now time.Time, latency time.Duration, minLimit int) {
-	w.baseLatency = min(w.baseLatency, latency)
-	targetLatency := w.baseLatency + targetDelay
-	if latency > targetLatency {
-		w.expiryTime = now.Add(min(max(expiryFactor*now.Sub(startTime), minExpiryDelay), maxExpiryDelay))
-	}
-	if (w.waiters.length > 0) && (w.expiryTime.Sub(now) < minExpiryDelay) {
-		// The server answers, so the backlog drains through the window instead of starting at once.
-		w.expiryTime = now.Add(minExpiryDelay)
-	}
-	if startTime.Before(w.decreaseTime) {
-		return
-	}
-	increase := min(w.pendingIncrease, maxIncreasePerAnswer)
-	w.limit += increase
-	w.pendingIncrease -= increase
-	w.round.addSample(min(latency, maxSampleFactor*targetLatency), w.stepCount)
-	if now.Sub(w.round.startTime) < roundDuration {
-		return
-	}
-	latencyRatio := float64(w.round.getMeanLatency()) / float64(targetLatency)
-	if latencyRatio > 1 {
-		w.decreaseLimit(now, latencyRatio, minLimit)
-	} else {
-		w.increaseLimit(latencyRatio)
-	}
-	w.round = round{startTime: now}
-}
-
-// getDecreaseFactor scales a limit toward its target, which the latency exceeds by latencyRatio.
-func getDecreaseFactor(latencyRatio float64) float64 { return min(max(1/latencyRatio, 0.5), 0.9) }
-
-func (w *window) decreaseLimit(now time.Time, latencyRatio float64, minLimit int) {
-	w.slowRoundCount++
-	if (w.limit == unlimited) && (w.slowRoundCount < activationRoundCount) {
-		return
-	}
-	factor := getDecreaseFactor(latencyRatio)
-	w.limit = max(factor*min(w.limit, float64(w.round.maxStepCount)), float64(minLimit))
-	w.pendingIncrease = 0
-	w.decreaseTime = now
-}
-
-// getIncrease returns up to half of limit, for a latency at latencyRatio of its target.
-func getIncrease(limit, latencyRatio float64) float64 { return limit * (1 - latencyRatio) / 2 }
-
-// increaseLimit adds a constant, which makes the windows of all clients converge, and up to half of the limit.
-func (w *window) increaseLimit(latencyRatio float64) {
-	w.slowRoundCount = 0
-	if w.limit != unlimited {
-		w.pendingIncrease = 0.5 + getIncrease(w.limit, latencyRatio)
-	}
+// getProbeTime returns when a full window admits one more operation, in case its steps wait for a failed server.
+func (w *window) getProbeTime() time.Time {
+	return w.admissionTime.Add(min(targetDelay+3*w.latestLatency, congestionRetention))
 }
 
 func (w *window) admitWaiters() {
 	for (w.waiters.length > 0) && w.hasFreeSlot() {
 		w.stepCount++
+		w.admissionTime = time.Now()
 		w.waiters.admitNextWaiter()
-	}
-}
-
-// getMaxWait ignores the operations that cannot be refused, so that they cause no refusal of others.
-func (w *window) getMaxWait(now time.Time) (maxWait time.Duration) {
-	for keyID := range w.waiters.queuesByKey {
-		if keyID == closedLoopKeyID {
-			continue
-		}
-		oldest, _ := w.waiters.getOldestWaiter(keyID)
-		maxWait = max(maxWait, now.Sub(oldest.startTime))
-	}
-	return maxWait
-}
-
-// refuseWaiters refuses the operations that have waited since maxStartTime or earlier.
-func (w *window) refuseWaiters(maxStartTime time.Time) {
-	for keyID := range w.waiters.queuesByKey {
-		for keyID != closedLoopKeyID {
-			oldest, keyLength := w.waiters.getOldestWaiter(keyID)
-			if (keyLength == 0) || oldest.startTime.After(maxStartTime) {
-				break
-			}
-			w.waiters.removeWaiter(oldest, ErrOverloaded)
-		}
 	}
 }

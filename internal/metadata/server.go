@@ -80,6 +80,8 @@ type Server struct {
 	repair  *repair.Service
 	// listings bounds the listings that run at a time.
 	listings, verdicts *admission.Queue
+	proposals          admission.ProcessorQueue
+	clientActivity     admission.Activity
 
 	announcer   announcer
 	fullDiskLog rate.Sometimes
@@ -171,8 +173,8 @@ func (s *Server) run() error {
 		return err
 	}
 	s.host = host
-	s.listings = newScanQueue("listings", s.options.Server)
-	s.verdicts = newScanQueue("verdict requests", s.options.Server)
+	s.listings = newScanQueue("listings", &s.clientActivity)
+	s.verdicts = newScanQueue("verdict requests", &s.clientActivity)
 	for shardID := range s.options.Router.View().Settings().ShardCount {
 		s.shards = append(s.shards, s.getShardState(shardID))
 	}

@@ -23,8 +23,6 @@ func registerRPCMetrics(registerer prometheus.Registerer, server *rpc.Server) {
 	factory := metricFactory{promauto.With(registerer)}
 	factory.addCounter("cpstore_rpc_overloaded_total", "Requests refused because a memory limit was reached.",
 		func() int64 { return server.GetStats().OverloadCount })
-	factory.addCounter("cpstore_rpc_throttled_total", "Requests delayed in favor of other access keys.",
-		func() int64 { return server.GetStats().ThrottleCount })
 	factory.addCounter("cpstore_rpc_expired_total", "Queued requests dropped because the caller's timeout had passed.",
 		func() int64 { return server.GetStats().ExpiryCount })
 	factory.addCounter("cpstore_rpc_handshake_failures_total", "Connections that failed to authenticate.",

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -46,7 +45,6 @@ type messagePointer[T any] interface {
 // A method may be registered, or replaced, while the server is serving.
 func HandleAsync[T any, Pointer messagePointer[T]](s *Server, method protocol.Method, access Access, handle func(call *Call, request *T)) {
 	s.handlers[method].Store(&handler{access: access, dispatch: func(call *Call, message []byte) {
-		call.method = method
 		request := new(T)
 		if err := call.decodeRequest(Pointer(request), message); err != nil {
 			call.Fail(protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "malformed %s request: %v", method, err))
@@ -102,12 +100,6 @@ type Call struct {
 	queueNanoseconds atomic.Int64
 	// deadline is zero if the caller sent no timeout.
 	deadline time.Time
-	// share is sent in the method field of the answer.
-	share  uint16
-	method protocol.Method
-	ticket admission.Ticket
-	// payloadBytes is the size of the request's payload, also after TakePayload.
-	payloadBytes int
 }
 
 func (c *Call) decodeRequest(request Message, encoded []byte) error {
@@ -178,7 +170,6 @@ func (c *Call) answer(kind frameKind, message Message, payload *buffer.Buffer) {
 	if c.isAnswered.Swap(true) {
 		panic(fmt.Sprintf("rpc: call %d was answered twice", c.id))
 	}
-	c.ticket.EndRequest(isServed(message), c.payloadBytes)
 	if c.isOneWay {
 		payload.Release()
 		c.reply.release()
@@ -202,7 +193,7 @@ func (c *Call) answer(kind frameKind, message Message, payload *buffer.Buffer) {
 
 func (c *Call) encodeReply(kind frameKind, message Message, payload *buffer.Buffer) error {
 	c.reply.ownedPayload = payload
-	p := prefix{kind: kind, method: protocol.Method(c.share), callID: c.id, hasTiming: c.connection.acceptsTiming}
+	p := prefix{kind: kind, callID: c.id, hasTiming: c.connection.acceptsTiming}
 	err := c.reply.encode(p, message, [][]byte{payload.GetBytes()}, false)
 	if err != nil {
 		return protocol.Errorf(protocol.Code_INTERNAL, "cannot send the reply: %v", err)

@@ -87,27 +87,6 @@ func TestServerKnowsWhenCallerStopsWaiting(t *testing.T) {
 	})
 }
 
-func TestShareIsDividedAmongKeysAndThenConnections(t *testing.T) {
-	runSimulated(t, ServerOptions{}, func(t *testing.T, f *fixture, _ *simnet.Network) {
-		pools := []*Pool{f.newPool(t)}
-		f.poolOptions.Credential = newCredential("noisy")
-		for range 16 {
-			pools = append(pools, f.newPool(t))
-		}
-		for range 2 {
-			for _, pool := range pools {
-				require.NoError(t, f.callEcho(pool))
-			}
-			time.Sleep(activityPeriod)
-		}
-		require.Equal(t, sharedCallCount/2, pools[0].GetShare())
-		require.Equal(t, sharedCallCount/2/16, pools[1].GetShare())
-		time.Sleep(activityPeriod)
-		require.NoError(t, f.callEcho(pools[1]))
-		require.Equal(t, sharedCallCount, pools[1].GetShare(), "idle connections must not count")
-	})
-}
-
 func TestTwoSlowServersDelayPingsToAThird(t *testing.T) {
 	runSimulated(t, ServerOptions{}, func(t *testing.T, f *fixture, network *simnet.Network) {
 		pool := f.newPool(t)

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -60,10 +59,6 @@ type Server struct {
 	nodeRequestBytes atomic.Int64
 	replyBytes       atomic.Int64
 
-	activity activity
-	throttle admission.Throttle
-
-	throttleCount         atomic.Int64
 	expiryCount           atomic.Int64
 	overloadCount         atomic.Int64
 	handshakeFailureCount atomic.Int64
@@ -92,7 +87,6 @@ func NewServer(options ServerOptions) *Server {
 	options.MaxMemoryBytes = cmp.Or(options.MaxMemoryBytes, defaultMaxMemoryBytes)
 	s := &Server{
 		options:        options,
-		activity:       activity{startTime: time.Now()},
 		poller:         poller{hasRescue: true},
 		connections:    map[*serverConnection]struct{}{},
 		admittedCounts: map[bool]int{},

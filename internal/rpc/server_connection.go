@@ -59,9 +59,6 @@ type serverConnection struct {
 	isCorked      bool
 	keepAliveTime time.Time
 	arrival       arrival
-	// share was computed in the period with activePeriodNumber.
-	share              uint16
-	activePeriodNumber int64
 }
 
 func newServerConnection(server *Server, conn net.Conn) *serverConnection {
@@ -224,7 +221,6 @@ func (c *serverConnection) beginRequest(p prefix) {
 	call := &Call{connection: c, id: p.callID, isOneWay: p.kind == kindOneWay, arrivalTime: time.Now()}
 	if !call.isOneWay {
 		call.deadline = decodeDeadline(p.callID, call.arrivalTime)
-		call.share = c.updateShare(p.method)
 		c.hasMadeCall.Store(true)
 	}
 	c.callCount.Add(1)
@@ -263,7 +259,6 @@ func (c *serverConnection) finishRequest() (err error) {
 		return err
 	}
 	call.payload = payload
-	call.payloadBytes = len(payload.GetBytes())
 	if !c.isCorked {
 		c.isCorked = true
 		c.sender.cork()

@@ -2,9 +2,9 @@ package rpc
 
 // ServerStats is a snapshot of a Server's counters and gauges.
 type ServerStats struct {
-	// Requests refused for memory, delayed for other keys, and dropped after the caller's timeout.
-	OverloadCount, ThrottleCount, ExpiryCount int64
-	HandshakeFailureCount                     int64
+	// Requests refused for memory, and dropped after the caller's timeout.
+	OverloadCount, ExpiryCount int64
+	HandshakeFailureCount      int64
 	// Memory charged to unanswered requests and to queued replies.
 	RequestBytes, ReplyBytes int64
 	ConnectionCount          int64
@@ -16,7 +16,6 @@ func (s *Server) GetStats() ServerStats {
 	defer s.mutex.Unlock()
 	return ServerStats{
 		OverloadCount:         s.overloadCount.Load(),
-		ThrottleCount:         s.throttleCount.Load(),
 		ExpiryCount:           s.expiryCount.Load(),
 		HandshakeFailureCount: s.handshakeFailureCount.Load(),
 		RequestBytes:          s.requestBytes.Load() + s.nodeRequestBytes.Load(),

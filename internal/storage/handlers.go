@@ -50,7 +50,10 @@ func (s *Server) writeFragment(call *rpc.Call, request *protocol.WriteFragmentRe
 		call.Fail(err)
 		return
 	}
-	call.RunThrottled(request.DiskId, func() { d.writeFragment(call, id, request) })
+	if !request.IsBackground {
+		s.clientActivity.RecordRequest()
+	}
+	d.writeFragment(call, id, request)
 }
 
 func (d *disk) writeFragment(call *rpc.Call, id protocol.FragmentID, request *protocol.WriteFragmentRequest) {
@@ -63,7 +66,7 @@ func (d *disk) writeFragment(call *rpc.Call, id protocol.FragmentID, request *pr
 	}
 	fragment := segment.Fragment{
 		ID: id, ChecksumSeed: request.ChecksumSeed, ChecksumTable: request.ChecksumTable, Data: payload.Bytes,
-		OnDequeue: call.RecordDequeue,
+		KeyID: call.KeyID(), OnDequeue: call.RecordDequeue,
 	}
 	done := func(err error) {
 		payload.Release()
@@ -85,7 +88,9 @@ func (s *Server) readFragment(call *rpc.Call, request *protocol.ReadFragmentRequ
 		call.Fail(err)
 		return
 	}
-	call.RecordLoad()
+	if !request.IsBackground {
+		s.clientActivity.RecordRequest()
+	}
 	blocks := segment.BlockRange{First: request.FirstBlock, Count: request.BlockCount}
 	key := readKey{diskID: request.DiskId, fragmentID: id, blocks: blocks}
 	response := s.readRates.recordRead(key, request.CopyCount)

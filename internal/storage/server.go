@@ -53,6 +53,9 @@ type Server struct {
 	options   Options
 	rebuilder *rebuilder
 	copies    *admission.Queue
+
+	clientActivity admission.Activity
+
 	readRates readRates
 	cache     *fragmentCache
 	startTime time.Time
@@ -80,7 +83,7 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 		options.WallClock = time.Now
 	}
 	s := &Server{options: options, copies: newCopyQueue()}
-	s.rebuilder = newRebuilder(options.Router, options.Server.HasClientLoad)
+	s.rebuilder = newRebuilder(options.Router, s.clientActivity.HasRecentRequest)
 	s.startTime = time.Now()
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	s.diskChanges = make(chan struct{}, 1)

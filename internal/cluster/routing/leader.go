@@ -72,10 +72,10 @@ func (r *Router) getLeaderCache(ctx context.Context, groupID uint32) (*leaderCac
 	return slot.Load(), nil
 }
 
-// GetLeaderAddress returns the probable leader of a valid shard, or "" if none is known.
+// GetLeaderAddress returns the probable leader of a shard, or "" if none is known. The router must have a map.
 func (r *Router) GetLeaderAddress(shardID uint32) string {
-	cache := r.leaders[shardID].Load()
-	if cache == nil {
+	cache, err := r.getLeaderCache(r.ctx, shardID)
+	if err != nil {
 		return ""
 	}
 	return cache.getAddress()

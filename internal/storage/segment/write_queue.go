@@ -3,6 +3,7 @@ package segment
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -25,6 +26,8 @@ type Fragment struct {
 	ChecksumSeed  uint64
 	ChecksumTable []byte
 	Data          []byte
+	// KeyID names the writer. Writers with queued fragments get equal parts of the disk's bandwidth.
+	KeyID string
 	// OnDequeue, unless nil, is called when the fragment's commit starts. It must not block.
 	OnDequeue func()
 }
@@ -35,6 +38,8 @@ type writeRequest struct {
 	moved       entry
 	done        func(error)
 	enqueueTime time.Time
+	// finishBytes is the position in the fair order of a lane.
+	finishBytes int64
 }
 
 func (r *writeRequest) getPaddedSize() int { return int(countPages(int64(len(r.Data)))) * pageSize }
@@ -85,20 +90,34 @@ func validateFragment(fragment Fragment) error {
 	return nil
 }
 
-// lane is the queue of one size class.
+// lane is the queue of one size class. It is a self-clocked fair queue: requests is sorted by finishBytes.
 type lane struct {
 	requests                []writeRequest
 	queuedBytes, limitBytes int
 	// commitLimitBytes bounds the data of one commit.
 	commitLimitBytes int
+	// servedBytes is the finishBytes of the latest request taken, and finishBytesByKey that of each key's last one.
+	servedBytes      int64
+	finishBytesByKey map[string]int64
 }
 
-// addRequest reports whether the request was within limitBytes.
+// addRequest reports whether the request was within limitBytes. A key's only request may exceed it by a quarter.
 func (l *lane) addRequest(request writeRequest) bool {
-	if l.queuedBytes+request.getPaddedSize() > l.limitBytes {
+	startBytes := max(l.finishBytesByKey[request.KeyID], l.servedBytes)
+	limitBytes := l.limitBytes
+	if startBytes == l.servedBytes {
+		limitBytes += limitBytes / 4
+	}
+	if l.queuedBytes+request.getPaddedSize() > limitBytes {
 		return false
 	}
-	l.requests = append(l.requests, request)
+	if l.finishBytesByKey == nil {
+		l.finishBytesByKey = map[string]int64{}
+	}
+	request.finishBytes = startBytes + int64(request.getPaddedSize())
+	l.finishBytesByKey[request.KeyID] = request.finishBytes
+	index := sort.Search(len(l.requests), func(i int) bool { return l.requests[i].finishBytes > request.finishBytes })
+	l.requests = slices.Insert(l.requests, index, request)
 	l.queuedBytes += request.getPaddedSize()
 	return true
 }
@@ -112,9 +131,13 @@ func (l *lane) takeRequests(taken []writeRequest) []writeRequest {
 			break
 		}
 		totalBytes += request.getPaddedSize()
+		l.servedBytes = request.finishBytes
 	}
 	taken = append(taken, l.requests[:count]...)
 	l.requests = slices.Delete(l.requests, 0, count)
 	l.queuedBytes -= totalBytes
+	if len(l.requests) == 0 {
+		clear(l.finishBytesByKey)
+	}
 	return taken
 }

@@ -1,0 +1,56 @@
+package admission
+
+import "time"
+
+// docs/overload.md documents these values.
+const (
+	// DefaultMaxQueueDelay is the default of Limiter.MaxQueueDelay.
+	DefaultMaxQueueDelay = time.Second
+	// burstDuration is how long a queue may grow freely.
+	burstDuration = 3 * time.Second
+	// silentBurstDuration applies instead while no request at all is answered.
+	silentBurstDuration = 2 * burstDuration
+	// An overload lasts until overloadRetention after its latest refusal.
+	overloadRetention = 10 * time.Second
+	// The bound is the peak number of open operations, plus one in boundSlackDivisor, and at least minBound.
+	boundSlackDivisor = 3
+	minBound          = 12
+	// overloadQueueDelay replaces Limiter.MaxQueueDelay during an overload.
+	overloadQueueDelay = 50 * time.Millisecond
+	// An operation that has waited for maxRefusalDelay is no longer refused.
+	maxRefusalDelay = 1500 * time.Millisecond
+)
+
+// queueBound limits the waiting operations of one access key, over all windows. Limiter.mutex guards it.
+//
+// The queue may grow while it is younger than burstDuration or its delay is acceptable. Afterwards it may keep its
+// length, which suffices for a burst, for a fixed number of callers and for the backlog of a stall. Further growth is
+// an overload.
+type queueBound struct {
+	// openCount counts the running steps and the waitingCount operations.
+	openCount, waitingCount int
+	// queueStartTime is when waitingCount last rose from 0. maxOpenCount has been computed since then.
+	queueStartTime time.Time
+	maxOpenCount   int
+	// These are the times of the latest answer and refusal.
+	answerTime, refusalTime time.Time
+}
+
+func (b *queueBound) isOverloaded(now time.Time) bool {
+	return now.Sub(b.refusalTime) < overloadRetention
+}
+
+// updateBound precedes the wait of an operation that openCount includes.
+func (b *queueBound) updateBound(now time.Time, isDelayAcceptable bool) {
+	if b.waitingCount == 0 {
+		b.queueStartTime = now
+		b.maxOpenCount = 0
+	}
+	growthDuration := burstDuration
+	if now.Sub(b.answerTime) > DefaultMaxQueueDelay {
+		growthDuration = silentBurstDuration
+	}
+	if isDelayAcceptable || (now.Sub(b.queueStartTime) < growthDuration) {
+		b.maxOpenCount = max(b.maxOpenCount, b.openCount+b.openCount/boundSlackDivisor, minBound)
+	}
+}
