@@ -79,7 +79,9 @@ type ProposeRequest struct {
 	ShardId uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	Command *Command               `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	// If set, a commit moves this reader's session of the key to the new version.
-	ReaderId      uint64 `protobuf:"fixed64,3,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
+	ReaderId uint64 `protobuf:"fixed64,3,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
+	// The access key on whose behalf a gateway sends the request. It selects a queue, and grants nothing.
+	ClientKeyId   string `protobuf:"bytes,70,opt,name=client_key_id,json=clientKeyId,proto3" json:"client_key_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +135,13 @@ func (x *ProposeRequest) GetReaderId() uint64 {
 		return x.ReaderId
 	}
 	return 0
+}
+
+func (x *ProposeRequest) GetClientKeyId() string {
+	if x != nil {
+		return x.ClientKeyId
+	}
+	return ""
 }
 
 // ReadSession is a readsession.Session.
@@ -1615,11 +1624,12 @@ var File_metadata_proto protoreflect.FileDescriptor
 
 const file_metadata_proto_rawDesc = "" +
 	"\n" +
-	"\x0emetadata.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\x1a\vshard.proto\"t\n" +
+	"\x0emetadata.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\x1a\vshard.proto\"\x98\x01\n" +
 	"\x0eProposeRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12*\n" +
 	"\acommand\x18\x02 \x01(\v2\x10.cpstore.CommandR\acommand\x12\x1b\n" +
-	"\treader_id\x18\x03 \x01(\x06R\breaderId\"\x8d\x02\n" +
+	"\treader_id\x18\x03 \x01(\x06R\breaderId\x12\"\n" +
+	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\"\x8d\x02\n" +
 	"\vReadSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +

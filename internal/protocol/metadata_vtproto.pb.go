@@ -28,6 +28,7 @@ func (m *ProposeRequest) CloneVT() *ProposeRequest {
 	r.ShardId = m.ShardId
 	r.Command = m.Command.CloneVT()
 	r.ReaderId = m.ReaderId
+	r.ClientKeyId = m.ClientKeyId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -622,6 +623,9 @@ func (this *ProposeRequest) EqualVT(that *ProposeRequest) bool {
 		return false
 	}
 	if this.ReaderId != that.ReaderId {
+		return false
+	}
+	if this.ClientKeyId != that.ClientKeyId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1453,6 +1457,15 @@ func (m *ProposeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ClientKeyId) > 0 {
+		i -= len(m.ClientKeyId)
+		copy(dAtA[i:], m.ClientKeyId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClientKeyId)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.ReaderId != 0 {
 		i -= 8
@@ -2920,6 +2933,10 @@ func (m *ProposeRequest) SizeVT() (n int) {
 	if m.ReaderId != 0 {
 		n += 9
 	}
+	l = len(m.ClientKeyId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3551,6 +3568,38 @@ func (m *ProposeRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReaderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientKeyId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClientKeyId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

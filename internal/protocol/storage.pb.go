@@ -31,7 +31,9 @@ type WriteFragmentRequest struct {
 	ChecksumSeed  uint64                 `protobuf:"fixed64,3,opt,name=checksum_seed,json=checksumSeed,proto3" json:"checksum_seed,omitempty"`
 	ChecksumTable []byte                 `protobuf:"bytes,4,opt,name=checksum_table,json=checksumTable,proto3" json:"checksum_table,omitempty"`
 	// The write counts toward a hard disk's share of background time.
-	IsBackground  bool `protobuf:"varint,60,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	IsBackground bool `protobuf:"varint,60,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	// The access key on whose behalf a gateway sends the request. It selects a queue, and grants nothing.
+	ClientKeyId   string `protobuf:"bytes,70,opt,name=client_key_id,json=clientKeyId,proto3" json:"client_key_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *WriteFragmentRequest) GetIsBackground() bool {
 		return x.IsBackground
 	}
 	return false
+}
+
+func (x *WriteFragmentRequest) GetClientKeyId() string {
+	if x != nil {
+		return x.ClientKeyId
+	}
+	return ""
 }
 
 // ReadFragmentRequest reads whole blocks, which the reply carries as its payload.
@@ -967,14 +976,15 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\acpstore\x1a\fobject.proto\"\xc1\x01\n" +
+	"\rstorage.proto\x12\acpstore\x1a\fobject.proto\"\xe5\x01\n" +
 	"\x14WriteFragmentRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1f\n" +
 	"\vfragment_id\x18\x02 \x01(\fR\n" +
 	"fragmentId\x12#\n" +
 	"\rchecksum_seed\x18\x03 \x01(\x06R\fchecksumSeed\x12%\n" +
 	"\x0echecksum_table\x18\x04 \x01(\fR\rchecksumTable\x12#\n" +
-	"\ris_background\x18< \x01(\bR\fisBackground\"\x9b\x02\n" +
+	"\ris_background\x18< \x01(\bR\fisBackground\x12\"\n" +
+	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\"\x9b\x02\n" +
 	"\x13ReadFragmentRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1f\n" +
 	"\vfragment_id\x18\x02 \x01(\fR\n" +

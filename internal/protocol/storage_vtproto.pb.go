@@ -28,6 +28,7 @@ func (m *WriteFragmentRequest) CloneVT() *WriteFragmentRequest {
 	r.DiskId = m.DiskId
 	r.ChecksumSeed = m.ChecksumSeed
 	r.IsBackground = m.IsBackground
+	r.ClientKeyId = m.ClientKeyId
 	if rhs := m.FragmentId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -403,6 +404,9 @@ func (this *WriteFragmentRequest) EqualVT(that *WriteFragmentRequest) bool {
 		return false
 	}
 	if this.IsBackground != that.IsBackground {
+		return false
+	}
+	if this.ClientKeyId != that.ClientKeyId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -835,6 +839,15 @@ func (m *WriteFragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ClientKeyId) > 0 {
+		i -= len(m.ClientKeyId)
+		copy(dAtA[i:], m.ClientKeyId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClientKeyId)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.IsBackground {
 		i--
@@ -1696,6 +1709,10 @@ func (m *WriteFragmentRequest) SizeVT() (n int) {
 	if m.IsBackground {
 		n += 3
 	}
+	l = len(m.ClientKeyId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2133,6 +2150,38 @@ func (m *WriteFragmentRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBackground = bool(v != 0)
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientKeyId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClientKeyId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

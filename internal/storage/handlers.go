@@ -66,7 +66,7 @@ func (d *disk) writeFragment(call *rpc.Call, id protocol.FragmentID, request *pr
 	}
 	fragment := segment.Fragment{
 		ID: id, ChecksumSeed: request.ChecksumSeed, ChecksumTable: request.ChecksumTable, Data: payload.Bytes,
-		KeyID: call.KeyID(), OnDequeue: call.RecordDequeue,
+		KeyID: call.GetQueueKeyID(request.ClientKeyId), OnDequeue: call.RecordDequeue,
 	}
 	done := func(err error) {
 		payload.Release()

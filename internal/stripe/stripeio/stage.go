@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
@@ -37,7 +38,8 @@ type staging struct {
 	missingCount int
 	hedgeCount   int
 	// class is preferred for the remaining writes.
-	class protocol.DiskClass
+	class       protocol.DiskClass
+	clientKeyID string
 
 	// failedDiskIDs are not tried again before the next backoff.
 	failedDiskIDs []uint32
@@ -76,6 +78,7 @@ func (t *Transfer) Stage(ctx context.Context, attemptID protocol.AttemptID, data
 		s.stripe.Checksums[index] = checksum.HashTable(s.getTable(index))
 	}
 	s.initialize(t.router.Pool(), &t.writes, len(fragments), len(fragments[0]))
+	s.clientKeyID = admission.GetKeyID(ctx)
 	s.callLog = tracing.NewCallLog(ctx)
 	span = tracing.StartSpan(ctx, "write_fragments")
 	defer span.EndWait(s.callLog) // It runs after close, which logs the unanswered calls.
@@ -303,6 +306,7 @@ func (s *staging) startWrite(pickers *pickers, fragmentIndex int, diskID uint32)
 			FragmentId:    write.fragmentID[:],
 			ChecksumSeed:  checksum.ComputeSeed(attemptID, fragmentIndex),
 			ChecksumTable: s.getTable(fragmentIndex),
+			ClientKeyId:   s.clientKeyID,
 		},
 		Payload: s.fragments[fragmentIndex : fragmentIndex+1],
 		IsBulk:  len(s.fragments[fragmentIndex]) > bulkBytes,
