@@ -21,8 +21,11 @@ The factor of 4 over the servers' median is unchanged, and keeps a uniformly del
 
 | | get p99, ms | put p99, ms |
 |---|---|---|
-| mean | 58.1, 55.6, 54.8 | 62.2, 58.6, 56.8 |
-| percentile | 10.9, 9.0, 10.5 | 13.5, 11.5, 12.6 |
+| mean | 55.0, 53.5, 53.0 | 56.1, 55.3, 54.8 |
+| percentile | 6.2, 6.4, 4.7 | 7.7, 7.8, 5.8 |
+
+Single runs, before the probe intervals were random: with pauses of 100 ms in 500, the get p99 fell from 90 to 3.2 ms; and `Normal/closed`, which
+saturates every server, had 3 leader changes with either estimator.
 
 Probes travel with Raft's messages, and a paused server causes fewer of those. At a fixed interval they also stay in phase with the pauses:
 in a simulation with 143 puts a second, pauses of 50 ms in 100 and of 35 in 47 were missed. With random intervals, 10 of 10 runs detect both.
