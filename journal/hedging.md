@@ -88,3 +88,69 @@ Both showed as rare failures of simulated tests.
   exceeded 20 ms in 17 of 400 runs; it is now 1 ms in 355 of 360 runs, and 12 ms at most.
 - **The first answer after a client's stall made every other request overdue.** An answer now counts as evidence against a silent server
   only once it is `minHedgeDelay` old. `TestClientSideStallIsNotAmplified` sent up to 67 hedges, and now at most 35 in 360 runs.
+
+## Third design: one budget without a bypass
+
+The second design hedged a request outside the budget once it was 250 ms old and another server had answered. At the start of an
+overload the median is stale and that holds for most requests, so with 900 clients hedges cost 40 to 55% of the goodput. A stalled
+transfer also checked its requests every 3 ms.
+
+The bypass existed because a pause catches more requests than a fixed burst covers. Two rules replace it;
+[the architecture](../docs/architecture.md#hedging) has the values.
+
+- **A hedge that wins clearly is refunded**, and the refund wakes a refused operation. Requests leave a paused server as fast as the
+  other servers answer. In a general overload few hedges win clearly, so the budget binds.
+- **The debt limit is logarithmic in the operation's age.** A fixed burst of 32 is 28,800 requests for 900 clients, spent on whichever
+  requests are late first. The limit is now 4 at the hedge delay and 40 at 1,000 times that.
+
+Exempting unresponsive servers was rejected without a measurement: a congested client takes healthy servers for unresponsive, so it
+is another bypass. One hedge a second is always granted, or a client whose only requests wait for a hung disk would never repay its debt.
+
+Mock servers in simulated time, `go test -v ./internal/stripe/stripeio`; one run before and four after:
+
+| Test | Before | After |
+|---|---|---|
+| Latencies jump from 1 ms to between 0 and 1 s: extra requests | 49% | 3.8–4.3% |
+| 600 concurrent operations, two of eight servers paused: the slowest | 331 ms | 45–62 ms |
+| Wake-ups of one read and one write that stall for 2 s | 750 | 22 |
+| Requests of one put that every server refuses with `OVERLOADED` | 177 | 85–95 |
+| 2% of the requests stall: put p99; get p99; extra requests | 19 ms; 18 ms; 2.6% | 17–18 ms; 20–21 ms; 3.6–4.1% |
+
+Real processes, `bin/latency` on 8 cores of a heavily loaded machine, tmpfs, alternating, before the client windows were rewritten.
+These runs of 5 to 8 s are exploratory. All but `Target/Overload` had `--capacity 6000`.
+
+| Benchmark | Before | After |
+|---|---|---|
+| `Target/Overload`: ops/s | 2,179; 2,387; 4,166 | 4,204; 5,327; the third run exceeded the time limit of the series |
+| `Target/Overload`: goodput (target 90%) | 37%; 39%; 64% | 81%; 80% |
+| `Stall/storage`: client CPU relative to normal (target 1.1) | 2.02; 2.13; 2.25 | 1.45; 1.41; 1.46 |
+| `Target/Pause/storage`: the same | 1.05; 1.06; 1.09 | 1.07; 1.23; 1.01 |
+| `SlowServer/storage`, 16 clients: put p99, ms | 3.3; 4.4; 3.5 | 3.6; 4.4; 4.7 |
+| `SlowServer/storage`, 256 clients: put p99, ms | 76; 91; 71 | 88; 86; 86 |
+| `Failover/pause`, 16 clients: slowest operation, ms | 449; 453; 475 | 465; 444; 465 |
+
+With 256 clients each makes only about a dozen puts, so the initial hedge delay of 200 ms probably sets the put p99.
+
+**The repayment rate is a trade-off.** Eight mock servers with lognormal latencies (median 10 ms, σ = 0.8), 3,000 puts and gets, three runs:
+
+| Budget | Extra requests | Put p99, ms | Get p99, ms |
+|---|---|---|---|
+| Second design | 2.5–2.6% | 67–70 | 61–66 |
+| One hedge per 64 requests | 2.5–2.8% | 72–75 | 64–68 |
+| One per 32 (chosen) | 4.7–4.8% | 64–69 | 58–62 |
+
+At σ = 0.4 the three have the same p99, and 1.8%, 1.6% and 3.3% extra requests. 32 also repays the debt of a general stall twice as fast.
+
+**Suspects are removed.** A failure now counts in the server's moving average like a lost request. Beside a server that fails every
+request, 3,600 requests became 3,610 with suspects, and 3,610 or 3,611 without. One full disk of many on a server is no longer avoided
+until the map shows it; each write to it is replaced at once. The two changes remove 29 lines and 8 of 32 constants; the shared
+backoff function adds one constant.
+
+### Tried and not adopted
+
+- **No hedges for bulk reads.** Eight simulated FIFO disks at 20 to 36 ms a request, four runs, in reads a second with and without
+  hedges: 42–44 and 42–43 with 2 readers, 53–57 and 50–55 with 8, and 58–63 and 58–66 with 32. No gain exceeds the noise. Two pairs
+  with `bin/harddisks` were void: the machine's CPU limited them, with the disks about 15% busy.
+- **No round-trip estimate in the failure detector.** A server that answers after 350 ms was then pinged during 40 of 40 calls instead
+  of at most 8, and the ping budget of 5 a second does not bind for such a sparse client. `Target/Overload` gave 4,811 and 3,603 ops/s,
+  against 4,204 and 5,327 with the estimate.
