@@ -64,12 +64,13 @@ func TestNoProvisionalReplyOnFastNetworkOrCongestedLeader(t *testing.T) {
 
 		f.setRoundTrip(20 * time.Millisecond)
 		var stats sync.WaitGroup
-		for range 64 {
+		// More lookups would fill the client's window, and the get would wait there until they are answered.
+		for range 48 {
 			stats.Go(func() { _, _ = f.store.Stat(f.ctx, bucket, "key") })
 		}
 		time.Sleep(time.Millisecond)
 		f.requireContent("key", data)
-		require.Zero(t, f.countProvisionalReplies(), "behind 64 pending lookups")
+		require.Zero(t, f.countProvisionalReplies(), "behind 48 pending lookups")
 
 		stats.Wait()
 		f.requireContent("key", data)

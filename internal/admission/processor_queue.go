@@ -34,6 +34,8 @@ type ProcessorQueue struct {
 	waiters        waiterQueue
 	// isSampling holds while a request waits or extraSlotCount is positive.
 	isSampling bool
+	isClosed   bool
+	sampler    sync.WaitGroup
 }
 
 // Generation is the period in which a request got its slot.
@@ -54,8 +56,18 @@ func (q *ProcessorQueue) StartRequest(keyID string, start func(Generation)) {
 	queued.start = start
 	if !q.isSampling {
 		q.isSampling = true
-		go q.sampleProcessors()
+		q.sampler.Go(q.sampleProcessors)
 	}
+}
+
+// Close removes the limit, and waits for the queue's sampling to end.
+func (q *ProcessorQueue) Close() {
+	q.mutex.Lock()
+	q.isClosed = true
+	q.extraSlotCount = 0
+	q.admitWaitersLocked()
+	q.mutex.Unlock()
+	q.sampler.Wait()
 }
 
 // EndRequest frees a slot, unless it has expired.
@@ -70,7 +82,7 @@ func (q *ProcessorQueue) EndRequest(generation Generation) {
 }
 
 func (q *ProcessorQueue) hasFreeSlotLocked() bool {
-	return q.activeCounts[0]+q.activeCounts[1] < minSlotCount+q.extraSlotCount
+	return q.isClosed || (q.activeCounts[0]+q.activeCounts[1] < minSlotCount+q.extraSlotCount)
 }
 
 func (q *ProcessorQueue) admitWaitersLocked() {

@@ -295,6 +295,7 @@ func (s *Server) Close() error {
 	s.closeOnce.Do(func() {
 		s.cancel()
 		<-s.done
+		s.proposals.Close()
 		s.closeErr = s.member.Close(s.runErr)
 		s.transport.pool.Close()
 		for _, state := range s.shards {
