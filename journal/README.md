@@ -119,6 +119,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [`peak` on disk: the bound, and a CPU regression](disk-bound.md)
 - [Expired leases and intermittent pauses](pauses.md)
 - [The slowest requests and the background work](tail-latency.md)
+- [v0.3.0 against v0.2.0 on one machine](release-runs.md)
 - [One machine with v0.1.0 and v0.2.0](earlier-figures.md)
 - [Bottlenecks on the way to 240 servers](fleet.md)
 - [The fleet's rate, and the tail that remains](fleet-tail.md)
