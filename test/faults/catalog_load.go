@@ -48,7 +48,8 @@ func (f *fault) planOverload() {
 		return f.addLinkRules(f.listHosts(roleClient), f.listHosts(config.RoleMetadata), addDelay)
 	}
 	f.duration = 0
-	f.addSurge(2000, 5*time.Second)
+	// The open calls must keep growing past the queue bound, and so stay below the limit of a surge.
+	f.addSurge(700, 7*time.Second)
 }
 
 // addSurge makes the planned injection happen during a surge, and last at least until the surge ends.
