@@ -15,13 +15,19 @@ const (
 	slotGrowthDivisor  = 8
 	// A slot expires after one to two generations of this many samples, so a shard without a quorum blocks no other.
 	generationSampleCount = 10
+	// Slots also grow once a request has waited for maxRequestDelay. Clients keep the delay below that if they can,
+	// and the processors may be busy with requests that do not pass this queue.
+	maxRequestDelay = 2 * targetDelay
+	// A key competes for the processors until competitionRetention after its latest request.
+	competitionRetention = time.Second
 )
 
 // ProcessorQueue shares saturated processors among access keys.
 //
 // The queues of the kernel and of the Go scheduler cannot be reordered. So while goroutines wait for a processor,
 // only minSlotCount requests run, and the others wait here and are served round-robin by key. Otherwise the number of
-// slots grows until no request waits. The zero value is ready for concurrent use.
+// slots grows until no request waits. Only a key with more than minSlotCount open requests waits, and only while
+// another key competes. The zero value is ready for concurrent use.
 type ProcessorQueue struct {
 	// measureDelay replaces measureSchedulingDelay in tests.
 	measureDelay func() time.Duration
@@ -32,6 +38,11 @@ type ProcessorQueue struct {
 	activeCounts   [2]int
 	extraSlotCount int
 	waiters        waiterQueue
+	// openCountsByKey counts running and waiting requests, and holds no 0.
+	openCountsByKey map[string]int
+	// latestTime is that of the latest request, which latestKeyID sent, and otherKeyTime that of any other key.
+	latestKeyID              string
+	latestTime, otherKeyTime time.Time
 	// isSampling holds while a request waits or extraSlotCount is positive.
 	isSampling bool
 	isClosed   bool
@@ -44,7 +55,8 @@ type Generation int
 // StartRequest does not block. start runs once, at once or on another goroutine, and must lead to one EndRequest.
 func (q *ProcessorQueue) StartRequest(keyID string, start func(Generation)) {
 	q.mutex.Lock()
-	if q.hasFreeSlotLocked() {
+	mayWait := q.recordArrivalLocked(keyID)
+	if !mayWait || q.hasFreeSlotLocked() {
 		q.activeCounts[0]++
 		generation := q.generation
 		q.mutex.Unlock()
@@ -70,10 +82,27 @@ func (q *ProcessorQueue) Close() {
 	q.sampler.Wait()
 }
 
+func (q *ProcessorQueue) recordArrivalLocked(keyID string) (mayWait bool) {
+	if q.openCountsByKey == nil {
+		q.openCountsByKey = map[string]int{}
+	}
+	if keyID != q.latestKeyID {
+		q.otherKeyTime = q.latestTime
+	}
+	q.latestKeyID = keyID
+	q.latestTime = time.Now()
+	q.openCountsByKey[keyID]++
+	return (q.openCountsByKey[keyID] > minSlotCount) && (q.latestTime.Sub(q.otherKeyTime) < competitionRetention)
+}
+
 // EndRequest frees a slot, unless it has expired.
-func (q *ProcessorQueue) EndRequest(generation Generation) {
+func (q *ProcessorQueue) EndRequest(keyID string, generation Generation) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.openCountsByKey[keyID]--
+	if q.openCountsByKey[keyID] == 0 {
+		delete(q.openCountsByKey, keyID)
+	}
 	age := int(q.generation - generation)
 	if age < len(q.activeCounts) {
 		q.activeCounts[age]--
@@ -119,8 +148,12 @@ func (q *ProcessorQueue) recordSample(sampleNumber int, schedulingDelay time.Dur
 		q.generation++
 		q.activeCounts = [2]int{0, q.activeCounts[0]}
 	}
+	var requestDelay time.Duration
+	for keyID := range q.waiters.queuesByKey {
+		requestDelay = max(requestDelay, q.waiters.getDelay(keyID, time.Now()))
+	}
 	switch {
-	case schedulingDelay >= maxSchedulingDelay:
+	case (schedulingDelay >= maxSchedulingDelay) && (requestDelay < maxRequestDelay):
 		q.extraSlotCount /= 2
 	case q.waiters.length > 0:
 		q.extraSlotCount += (minSlotCount + q.extraSlotCount) / slotGrowthDivisor

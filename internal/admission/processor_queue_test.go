@@ -16,6 +16,8 @@ func runWithSchedulingDelay(t *testing.T, delay time.Duration, test func(t *test
 		}
 		q := &ProcessorQueue{measureDelay: measureDelay}
 		defer time.Sleep(time.Hour) // All requests and the sampling must end by then.
+		startRequests(q, "competitor", 1, 0)
+		time.Sleep(time.Millisecond)
 		test(t, q)
 	})
 }
@@ -27,7 +29,7 @@ func startRequests(q *ProcessorQueue, keyID string, count int, duration time.Dur
 	for range count {
 		q.StartRequest(keyID, func(generation Generation) {
 			delays <- time.Since(arrivalTime)
-			time.AfterFunc(duration, func() { q.EndRequest(generation) })
+			time.AfterFunc(duration, func() { q.EndRequest(keyID, generation) })
 		})
 	}
 	return delays
@@ -37,8 +39,8 @@ func TestSaturatedProcessorsServeQuietKeyBeforeBacklog(t *testing.T) {
 	runWithSchedulingDelay(t, maxSchedulingDelay, func(t *testing.T, q *ProcessorQueue) {
 		const duration = 20 * time.Millisecond
 		busyDelays := startRequests(q, "busy", 2000, duration)
-		require.Equal(t, duration, <-startRequests(q, "quiet", 1, duration))
-		require.Less(t, len(busyDelays), 2*minSlotCount)
+		require.Zero(t, <-startRequests(q, "quiet", 1, duration))
+		require.Len(t, busyDelays, minSlotCount)
 	})
 }
 
@@ -54,5 +56,20 @@ func TestSlotsOfStalledRequestsExpire(t *testing.T) {
 	runWithSchedulingDelay(t, maxSchedulingDelay, func(t *testing.T, q *ProcessorQueue) {
 		startRequests(q, "busy", minSlotCount, time.Minute)
 		require.LessOrEqual(t, <-startRequests(q, "busy", 1, 0), 200*time.Millisecond)
+	})
+}
+
+func TestKeyWithoutCompetitorNeverWaits(t *testing.T) {
+	runWithSchedulingDelay(t, maxSchedulingDelay, func(t *testing.T, q *ProcessorQueue) {
+		time.Sleep(competitionRetention)
+		require.Len(t, startRequests(q, "busy", 2000, time.Second), 2000)
+	})
+}
+
+func TestOtherLoadOnProcessorsDoesNotStarveRequests(t *testing.T) {
+	runWithSchedulingDelay(t, maxSchedulingDelay, func(t *testing.T, q *ProcessorQueue) {
+		delays := startRequests(q, "busy", 2000, time.Second)
+		time.Sleep(time.Second)
+		require.Len(t, delays, 2000)
 	})
 }
