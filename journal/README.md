@@ -95,6 +95,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Small operations](small-operations.md)
 - [Overload control](overload.md)
 - [Isolating access keys, and telling a stall from an overload](key-isolation.md)
+- [Admission by measured saturation](admission.md)
 
 ## Monitoring
 
