@@ -29,7 +29,8 @@ twofold between them, so only large differences mean something. S3 was not measu
 | 500 conditional writers | 115% | met |
 
 The cause of the slow recovery is not established. Each of those clients completes only 4 operations a second, so the 12 that it
-always accepts are 3 s of work, and a window that halves once per round trip shrinks slowly.
+always accepts are 3 s of work, and a window that halves once per round trip shrinks slowly. One overload of 30 s agrees with that: it had 5 late
+refusals, and two seconds afterwards the p99 was 85 ms for gets and 3.8 s for puts.
 
 ## The queue bound
 
@@ -49,4 +50,18 @@ then keep its length. The constants were chosen so that the existing model in `l
   commits: 32,340 puts expired. Now only a busy key waits, beside another writer, and the slots grow after 300 ms.
 - **That version also missed the quiet key's target**, with a put p99 of 128 to 180 ms. With 8 slots it was 188 ms, and with disk commits
   of 256 KiB as well 155 ms. v0.2.0's lanes met the target for one client by leaving the processors partly idle.
-- Its gain over no queue at all was not measured in these runs.
+- **On 30 separate servers, the first version also hurt at the normal load.** With a key per client, it added 34 ms to the slowest 1% of the puts
+  of one run, and 388 ms at twice the load, where the put p99 was 610 ms. With the present version the traces show 0.02 ms, and that p99 is 208 ms.
+  In three alternating pairs, the first version had a put p99 of 83, 112 and 177 ms against v0.2.0's 64, 55 and 65. The last two of those tails were
+  network time of one generator machine, which the later runs excluded. Whether the build contributed to that is not known.
+
+Its own gain, in three alternating runs of 8 s (`Target/ManyWriters`):
+
+| Writers | Queue | Quiet put p99, ms | Quiet get p99, ms | The writers' puts |
+|---|---|---|---|---|
+| One client | with | 74; 88; 91 | 48; 83; 62 | 37,000–40,000 |
+| | without | 348; 266; 383 | 146; 134; 128 | 57,000–61,000 |
+| 128 clients | with | 225; 155; 144 | 96; 84; 100 | 27,000–32,000 |
+| | without | 983; 424; 606 | 251; 169; 206 | 37,000–50,000 |
+
+It stays, although it costs the busy key a third of its throughput while another key writes.
