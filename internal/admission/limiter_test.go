@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 )
 
@@ -248,5 +249,24 @@ func TestDistantClientIsNotLimited(t *testing.T) {
 			step.RecordAnswer(0)
 		}
 		require.EqualValues(t, initialLimit, limiter.windows[leader].limit)
+	})
+}
+
+func TestWindowOfDistantClientGrowsToItsDemand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 400 * time.Millisecond
+		limiter := newLimiters(1)[0]
+		startTime := time.Now()
+		var operations errgroup.Group
+		for range 32 * initialLimit {
+			operations.Go(func() error {
+				step, err := limiter.AdmitOperation(t.Context(), leader, Resource{})
+				time.Sleep(roundTrip)
+				step.RecordAnswer(0)
+				return err
+			})
+		}
+		require.NoError(t, operations.Wait())
+		require.Less(t, time.Since(startTime), 16*roundTrip, "a constant window needs 32 round trips")
 	})
 }

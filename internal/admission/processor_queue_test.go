@@ -44,6 +44,17 @@ func TestSaturatedProcessorsServeQuietKeyBeforeBacklog(t *testing.T) {
 	})
 }
 
+func TestSaturatedProcessorsAlternateBetweenBacklogs(t *testing.T) {
+	runWithSchedulingDelay(t, maxSchedulingDelay, func(t *testing.T, q *ProcessorQueue) {
+		const duration = 20 * time.Millisecond
+		firstDelays := startRequests(q, "first", 2000, duration)
+		secondDelays := startRequests(q, "second", 2000, duration)
+		time.Sleep(10*duration + time.Millisecond)
+		require.Greater(t, len(secondDelays), 4*minSlotCount)
+		require.InDelta(t, len(firstDelays), len(secondDelays), 1)
+	})
+}
+
 func TestSlowRequestsOnIdleProcessorsAllGetSlots(t *testing.T) {
 	runWithSchedulingDelay(t, 0, func(t *testing.T, q *ProcessorQueue) {
 		delays := startRequests(q, "busy", 2000, time.Minute)
