@@ -84,6 +84,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Mixed versions through S3](read-sessions.md)
 - [Cheap requests on a saturated gateway](gateway-scheduling.md)
 - [What a peer can hold without finishing a request](anonymous-connections.md)
+- [The S3 tail at 2,000 operations a second per gateway](s3-tail.md)
 
 ## Transport, CPU and overload
 
@@ -93,6 +94,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [One goroutine for many connections](shared-poller.md)
 - [The processor governor on contended machines](processor-governor.md)
 - [Small operations](small-operations.md)
+- [CPU per operation, and the runtime's mechanisms](cpu-per-operation.md)
 - [Overload control](overload.md)
 - [Isolating access keys, and telling a stall from an overload](key-isolation.md)
 - [Admission by measured saturation](admission.md)
