@@ -29,6 +29,10 @@ Pebble compacts only in response to writes, which are being refused. A full serv
 - With two of three disks full, a leader handed over to the third server, whose election needed a vote that nobody could sync. In 8 of 10
   simulated schedules, 13 or 19 of 32 objects were unreadable. A transfer now needs a quorum that reports working disks. Those reports lag
   by 1.5 s, so a leader whose own disk hangs also waits for a commit.
+- **A commit is no proof if the follower's disk is full.** Its log syncs until the last allocated block is used up, which can happen between that
+  commit and its vote. Disks that filled one second apart left a shard without a leader in 8 of 800 runs of v0.2.0, and in 113 of 2,800 of a
+  later build. A hung leader now does not count on full peers, and a host measures its space every tick while a peer is full. Both
+  together gave 0 of 3,200. A disk that fills within about 100 ms before the vote can still cause it.
 - A hung follower kept a response for each retransmitted append, 20 a second in each group, without a limit.
 
 ## Refused puts used up the reserve

@@ -155,7 +155,13 @@ func (l *eventLoop) hasVotingQuorum(g *group) bool {
 		if replicaID == g.ReplicaID {
 			return !l.isLogHung()
 		}
-		return l.isReplicaLive(g, replicaID) && !l.peers[getNodeID(replicaID)].contact.refusesLeadership
+		if !l.isReplicaLive(g, replicaID) {
+			return false
+		}
+		// A full disk syncs until its log's last block is used up, so its commits do not predict its vote.
+		contact := l.peers[getNodeID(replicaID)].contact
+		mayHang := contact.isFull && l.isLogHung()
+		return !contact.refusesLeadership && !mayHang
 	})
 }
 

@@ -101,8 +101,13 @@ func (h *Host) watchSpace() {
 				h.inbox.addCommand(h.loop.publishFullNodes)
 			}
 		}
+		interval := spaceCheckInterval
+		if (h.fullNodeIDs.Load() != nil) && !h.GetSpace().IsFull() {
+			// The full peer may be about to rely on this host's vote: see hasVotingQuorum.
+			interval = tickInterval
+		}
 		select {
-		case <-time.After(spaceCheckInterval):
+		case <-time.After(interval):
 		case <-h.logGrowth:
 		case <-h.ctx.Done():
 		}
