@@ -23,7 +23,7 @@ twofold between them, so only large differences mean something. S3 was not measu
 | Second key, closed loop | 89.7% | undecided |
 | Second key, open loop | p99 3.4 times higher. No mechanism reacts to a key that only reads, so this is probably noise | undecided |
 | 2,048 writers: one client; 128; gradually | no leader change; the quiet key's put p99 is 211; 508; 383 ms, its get p99 123; 249; 206 | missed |
-| Slow disks | get p99 1.3 times normal; refusals from the fifth second, none slower than 1.5 s; put p99 11.7 s | met |
+| Slow disks | get p99 1.3 times normal; refusals from the fifth second, none slower than 1.5 s; put p99 11.7 s | met in this short run only: in [runs of 30 s](release-runs.md), refusals took up to 28 s |
 | One server pauses | no refusal or error; client CPU 0.97 (storage) and 1.09 (metadata) times normal | met |
 | Overload from 900 clients | goodput 101% and 125%, no error; 494 and 688 late refusals; put p99 14 to 16 s two seconds afterwards | missed |
 | 500 conditional writers | 115% | met |
