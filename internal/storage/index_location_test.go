@@ -136,16 +136,25 @@ func TestHardDiskStaysOnlineWhileItRebuildsALostIndex(t *testing.T) {
 		}
 		n.stop()
 		require.NoError(t, n.start())
+		rebuildStarted := make(chan struct{})
+		reportRebuildStart := sync.OnceFunc(func() { close(rebuildStarted) })
 		n.memory.SetFaultHook(func(operation filesystem.Operation, path string) error {
 			if strings.HasPrefix(path, "/disk-2") {
 				return syscall.EIO
 			}
 			if (operation == filesystem.OperationRead) && strings.HasPrefix(path, "/disk-1/summaries/") {
+				reportRebuildStart()
 				time.Sleep(4 * time.Second)
 			}
 			return nil
 		})
-		time.Sleep(7 * time.Second)
+		// The rebuild starts after 2 or 3 s. The checks must fall between its first and its second summary.
+		select {
+		case <-rebuildStarted:
+		case <-time.After(pickupDelay):
+			require.FailNow(t, "the rebuild has not started")
+		}
+		time.Sleep(6 * time.Second)
 		n.cluster.requireOnline(hardDiskID)
 		n.requirePresent(stored)
 		n.requireCode(protocol.Code_DISK_OFFLINE, "reader", added.newRead())
