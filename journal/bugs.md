@@ -119,3 +119,14 @@ removed from the copy by their paths: `group 0 has applied index 312 and commit 
 
 Each sync of the log, a table or the manifest is now followed by a `stat` of its path, and a mismatch stops the server. Checking only the
 log would leave a compaction in progress free to remove its inputs from the copy. Test: `TestFrameInLostSegmentIsNotAcknowledged`.
+
+## Closing an index after a failed manifest write could end the server
+
+A test run under the race detector panicked in Pebble's `InitCompactingFileInfo`, while it rolled back a compaction. Pebble
+updates its tables' L0 interval indexes before it writes the manifest, and calls `Logger.Fatalf` if the write fails. Our loggers
+return from `Fatalf`, so that one disk cannot end the process, and Pebble then used the indexes of a version that it had not
+installed. Without the race detector the same state can index past a slice.
+
+Blocking in `Fatalf` would have made `Close` hang. `filesystem.GuardManifest` instead hides the failure from Pebble, reports it to
+the owner, and discards later manifest changes and removals. Both the fragment index and the metadata store use it. Test:
+`TestFailedManifestChangeIsReportedAndKeepsEarlierFlushes`.

@@ -203,5 +203,6 @@ func (h *Host) deleteGroupKeys(groupID uint32) error {
 	if err != nil || !hasKeys {
 		return err
 	}
-	return h.db.Excise(context.Background(), getGroupSpan(groupID))
+	err = h.db.Excise(context.Background(), getGroupSpan(groupID))
+	return errors.Join(err, h.Err())
 }

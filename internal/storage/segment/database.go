@@ -86,7 +86,7 @@ func openDatabase(store *Store, location *indexLocation, name string, mode datab
 
 func (d *database) newOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:     guardedFS{d.location.fileSystem, d},
+		FS:     filesystem.GuardManifest(guardedFS{d.location.fileSystem, d}, d.cancelWrites),
 		Logger: pebbleLogger{d},
 		// Pinned: FormatNewest would let a dependency upgrade change the disk format.
 		FormatMajorVersion:  pebble.FormatValueSeparation,

@@ -29,7 +29,7 @@ func retryWhileFull(ctx context.Context, isClosing <-chan struct{}, err error, c
 	return err
 }
 
-// runChange runs one of Pebble's changes to the file system. Pebble treats a failed manifest write as fatal, and
+// runChange runs one of Pebble's changes to the file system. A failed manifest write ends all writing, and Pebble
 // repeats a failed flush without a delay. So a change to an open database waits for space, and after any other
 // failure for close.
 func (d *database) runChange(change func() error) error {
