@@ -163,19 +163,24 @@ func (h *Host) replayLog(original *group) error {
 		return err
 	}
 	return readUnappliedEntries(original, func(entries []*raftpb.Entry) error {
-		batch := h.db.NewIndexedBatch()
-		defer batch.Close()
-		err := replayEntries(batch, machine, entries)
-		if err != nil {
-			return err
-		}
-		err = batch.Commit(pebble.NoSync)
-		if err != nil {
-			return err
-		}
-		machine.Publish()
-		return nil
+		return commitEntries(h.db, machine, entries)
 	})
+}
+
+// commitEntries applies entries to db in one batch, and publishes the result.
+func commitEntries(db *pebble.DB, machine StateMachine, entries []*raftpb.Entry) error {
+	batch := db.NewIndexedBatch()
+	defer batch.Close()
+	err := replayEntries(batch, machine, entries)
+	if err != nil {
+		return err
+	}
+	err = batch.Commit(pebble.NoSync)
+	if err != nil {
+		return err
+	}
+	machine.Publish()
+	return nil
 }
 
 // readUnappliedEntries passes them to consume in order, about salvageBatchBytes at a time.

@@ -1,0 +1,70 @@
+package backup
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+)
+
+const (
+	// A record's header holds the length of its payload, and the CRC-32C of all payloads up to and including it.
+	recordHeaderBytes = 8
+	// maxRecordBytes exceeds every reply of a server, and bounds the memory that a damaged length can claim.
+	maxRecordBytes = 64 << 20
+)
+
+// readRecords passes the verified payloads in the committed prefix of a file to consume, which must not retain them.
+func readRecords(ctx context.Context, source io.Reader, file File, consume func(payload []byte) error) error {
+	var payload []byte
+	var checksum uint32
+	var offset int64
+	for offset < file.SizeBytes {
+		var err error
+		payload, checksum, err = readRecord(source, payload, checksum)
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			err = fmt.Errorf("%w: the record is truncated", ErrCorrupt)
+		}
+		if err == nil {
+			err = consume(payload)
+		}
+		if err != nil {
+			return fmt.Errorf("%s at offset %d: %w", file.Name, offset, err)
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		offset += recordHeaderBytes + int64(len(payload))
+	}
+	if (offset != file.SizeBytes) || (checksum != file.Checksum) {
+		return fmt.Errorf("%s: %w: the file does not match its checksum in %s", file.Name, ErrCorrupt, manifestFileName)
+	}
+	return nil
+}
+
+// readRecord reuses buffer for the payload.
+func readRecord(source io.Reader, buffer []byte, previousChecksum uint32) (payload []byte, checksum uint32, err error) {
+	var header [recordHeaderBytes]byte
+	_, err = io.ReadFull(source, header[:])
+	if err != nil {
+		return nil, 0, err
+	}
+	length := int(binary.LittleEndian.Uint32(header[:]))
+	if (length == 0) || (length > maxRecordBytes) {
+		return nil, 0, fmt.Errorf("%w: record length is %d, expected 1 to %d", ErrCorrupt, length, maxRecordBytes)
+	}
+	payload = slices.Grow(buffer[:0], length)[:length]
+	_, err = io.ReadFull(source, payload)
+	if err != nil {
+		return nil, 0, err
+	}
+	checksum = codec.ComputeChecksum(previousChecksum, payload)
+	if checksum != binary.LittleEndian.Uint32(header[4:]) {
+		return nil, 0, fmt.Errorf("%w: checksum mismatch", ErrCorrupt)
+	}
+	return payload, checksum, nil
+}

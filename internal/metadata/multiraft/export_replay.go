@@ -1,0 +1,42 @@
+package multiraft
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+)
+
+// WriteExportedRows writes a chunk of a group's exported rows to db.
+func WriteExportedRows(db *pebble.DB, groupID uint32, rows []byte) error {
+	batch := db.NewBatch()
+	defer batch.Close()
+	prefix := KeyPrefix(groupID)
+	decoder := &codec.Decoder{Remaining: rows}
+	for decoder.HasMore() {
+		key := decoder.ReadBytes()
+		value := decoder.ReadBytes()
+		if (decoder.Err != nil) || !bytes.HasPrefix(key, prefix) {
+			return fmt.Errorf("row %x is truncated or does not belong to group %d", key, groupID)
+		}
+		err := batch.Set(key, value, nil)
+		if err != nil {
+			return err
+		}
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// ApplyExportedEntries applies a chunk of exported entries to db through machine, and publishes the result.
+func ApplyExportedEntries(db *pebble.DB, machine StateMachine, encoded []byte) error {
+	// A state machine may retain parts of an entry.
+	decoder := &codec.Decoder{Remaining: bytes.Clone(encoded)}
+	firstIndex := decoder.ReadUint()
+	entries := decodeEntries(decoder, firstIndex)
+	if decoder.Err != nil {
+		return fmt.Errorf("decode the entries from index %d: %w", firstIndex, decoder.Err)
+	}
+	return commitEntries(db, machine, entries)
+}
