@@ -21,18 +21,17 @@ func (s *Server) handleGetBucketUsage(
 	if err != nil {
 		return nil, err
 	}
-	response := &protocol.GetBucketUsageResponse{
-		ObjectCounts: make([]uint64, bucketCount), ObjectBytes: make([]uint64, bucketCount), Redirects: redirects,
-	}
-	for _, read := range reads {
-		for index, bucketID := range request.BucketIds {
-			bucket, err := read.machine.ReadBucketRow(s.host.DB(), bucketID)
+	response := &protocol.GetBucketUsageResponse{Redirects: redirects}
+	for _, bucketID := range request.BucketIds {
+		sum := &protocol.BucketUsage{}
+		for _, read := range reads {
+			usages, err := read.machine.ReadUsage(s.host.DB(), bucketID, bucketID)
 			if err != nil {
 				return nil, read.checkResult(err)
 			}
-			response.ObjectCounts[index] += bucket.ObjectCount
-			response.ObjectBytes[index] += bucket.ObjectBytes
+			sum.AddUsage(usages[bucketID])
 		}
+		response.Usages = append(response.Usages, sum)
 	}
 	return response, checkResults(reads, nil)
 }

@@ -1156,9 +1156,11 @@ type Bucket struct {
 	// Shards keep no read sessions of the bucket. Needs Revision2.
 	IsRangeGuardDisabled bool `protobuf:"varint,14,opt,name=is_range_guard_disabled,json=isRangeGuardDisabled,proto3" json:"is_range_guard_disabled,omitempty"`
 	// Unset if there are no rules. Needs Revision2.
-	Cors          *CorsConfiguration `protobuf:"bytes,20,opt,name=cors,proto3" json:"cors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cors *CorsConfiguration `protobuf:"bytes,20,opt,name=cors,proto3" json:"cors,omitempty"`
+	// Unset if the bucket has never retained versions. Needs Revision2.
+	RetentionPolicy *RetentionPolicy `protobuf:"bytes,25,opt,name=retention_policy,json=retentionPolicy,proto3" json:"retention_policy,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -1292,6 +1294,13 @@ func (x *Bucket) GetIsRangeGuardDisabled() bool {
 func (x *Bucket) GetCors() *CorsConfiguration {
 	if x != nil {
 		return x.Cors
+	}
+	return nil
+}
+
+func (x *Bucket) GetRetentionPolicy() *RetentionPolicy {
+	if x != nil {
+		return x.RetentionPolicy
 	}
 	return nil
 }
@@ -1688,7 +1697,7 @@ var File_cluster_map_proto protoreflect.FileDescriptor
 
 const file_cluster_map_proto_rawDesc = "" +
 	"\n" +
-	"\x11cluster_map.proto\x12\acpstore\"\xc9\x03\n" +
+	"\x11cluster_map.proto\x12\acpstore\x1a\x0fretention.proto\"\xc9\x03\n" +
 	"\n" +
 	"ClusterMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -1796,7 +1805,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x03 \x01(\bR\tisLeaving\"\x8e\x04\n" +
+	"is_leaving\x18\x03 \x01(\bR\tisLeaving\"\xd3\x04\n" +
 	"\x06Bucket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -1816,7 +1825,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\rrefusal_epoch\x18\f \x01(\x04R\frefusalEpoch\x12\"\n" +
 	"\ris_id_retired\x18\r \x01(\bR\visIdRetired\x125\n" +
 	"\x17is_range_guard_disabled\x18\x0e \x01(\bR\x14isRangeGuardDisabled\x12.\n" +
-	"\x04cors\x18\x14 \x01(\v2\x1a.cpstore.CorsConfigurationR\x04cors\"<\n" +
+	"\x04cors\x18\x14 \x01(\v2\x1a.cpstore.CorsConfigurationR\x04cors\x12C\n" +
+	"\x10retention_policy\x18\x19 \x01(\v2\x18.cpstore.RetentionPolicyR\x0fretentionPolicy\"<\n" +
 	"\x11CorsConfiguration\x12'\n" +
 	"\x05rules\x18\x01 \x03(\v2\x11.cpstore.CorsRuleR\x05rules\"\xe6\x01\n" +
 	"\bCorsRule\x12\x0e\n" +
@@ -1895,6 +1905,7 @@ var file_cluster_map_proto_goTypes = []any{
 	(*Grant)(nil),             // 14: cpstore.Grant
 	(*WatchMapRequest)(nil),   // 15: cpstore.WatchMapRequest
 	(*GetMapRequest)(nil),     // 16: cpstore.GetMapRequest
+	(*RetentionPolicy)(nil),   // 17: cpstore.RetentionPolicy
 }
 var file_cluster_map_proto_depIdxs = []int32{
 	4,  // 0: cpstore.ClusterMap.settings:type_name -> cpstore.Settings
@@ -1910,13 +1921,14 @@ var file_cluster_map_proto_depIdxs = []int32{
 	9,  // 10: cpstore.Group.replicas:type_name -> cpstore.Replica
 	8,  // 11: cpstore.Group.recovery:type_name -> cpstore.Recovery
 	11, // 12: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
-	12, // 13: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
-	14, // 14: cpstore.AccessKey.grants:type_name -> cpstore.Grant
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 13: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
+	12, // 14: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
+	14, // 15: cpstore.AccessKey.grants:type_name -> cpstore.Grant
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_cluster_map_proto_init() }
@@ -1924,6 +1936,7 @@ func file_cluster_map_proto_init() {
 	if File_cluster_map_proto != nil {
 		return
 	}
+	file_retention_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

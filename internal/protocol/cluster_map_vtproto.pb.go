@@ -271,6 +271,7 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.IsIdRetired = m.IsIdRetired
 	r.IsRangeGuardDisabled = m.IsRangeGuardDisabled
 	r.Cors = m.Cors.CloneVT()
+	r.RetentionPolicy = m.RetentionPolicy.CloneVT()
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -923,6 +924,9 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 		return false
 	}
 	if !this.Cors.EqualVT(that.Cors) {
+		return false
+	}
+	if !this.RetentionPolicy.EqualVT(that.RetentionPolicy) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1979,6 +1983,18 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetentionPolicy != nil {
+		size, err := m.RetentionPolicy.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.Cors != nil {
 		size, err := m.Cors.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2855,6 +2871,10 @@ func (m *Bucket) SizeVT() (n int) {
 	}
 	if m.Cors != nil {
 		l = m.Cors.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RetentionPolicy != nil {
+		l = m.RetentionPolicy.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5498,6 +5518,42 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 				m.Cors = &CorsConfiguration{}
 			}
 			if err := m.Cors.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionPolicy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RetentionPolicy == nil {
+				m.RetentionPolicy = &RetentionPolicy{}
+			}
+			if err := m.RetentionPolicy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -1018,8 +1018,10 @@ type CreateBucketRequest struct {
 	RequestId   []byte                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Optional: the epoch of a map read after the caller's operation began. A bucket
 	// of this name that was deleted later counts as existing, which stops a delayed duplicate.
-	KnownEpoch           uint64 `protobuf:"varint,4,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
-	IsRangeGuardDisabled bool   `protobuf:"varint,5,opt,name=is_range_guard_disabled,json=isRangeGuardDisabled,proto3" json:"is_range_guard_disabled,omitempty"`
+	KnownEpoch           uint64     `protobuf:"varint,4,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	IsRangeGuardDisabled bool       `protobuf:"varint,5,opt,name=is_range_guard_disabled,json=isRangeGuardDisabled,proto3" json:"is_range_guard_disabled,omitempty"`
+	RetentionMs          uint64     `protobuf:"varint,25,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	Versioning           Versioning `protobuf:"varint,26,opt,name=versioning,proto3,enum=cpstore.Versioning" json:"versioning,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1089,6 +1091,20 @@ func (x *CreateBucketRequest) GetIsRangeGuardDisabled() bool {
 	return false
 }
 
+func (x *CreateBucketRequest) GetRetentionMs() uint64 {
+	if x != nil {
+		return x.RetentionMs
+	}
+	return 0
+}
+
+func (x *CreateBucketRequest) GetVersioning() Versioning {
+	if x != nil {
+		return x.Versioning
+	}
+	return Versioning_VERSIONING_DISABLED
+}
+
 // UpdateBucketRequest changes the settings that are present.
 type UpdateBucketRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1098,6 +1114,8 @@ type UpdateBucketRequest struct {
 	IsRangeGuardDisabled *bool  `protobuf:"varint,3,opt,name=is_range_guard_disabled,json=isRangeGuardDisabled,proto3,oneof" json:"is_range_guard_disabled,omitempty"`
 	// One without rules removes them.
 	Cors          *CorsConfiguration `protobuf:"bytes,20,opt,name=cors,proto3" json:"cors,omitempty"`
+	RetentionMs   *uint64            `protobuf:"varint,25,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
+	Versioning    *Versioning        `protobuf:"varint,26,opt,name=versioning,proto3,enum=cpstore.Versioning,oneof" json:"versioning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1158,6 +1176,20 @@ func (x *UpdateBucketRequest) GetCors() *CorsConfiguration {
 		return x.Cors
 	}
 	return nil
+}
+
+func (x *UpdateBucketRequest) GetRetentionMs() uint64 {
+	if x != nil && x.RetentionMs != nil {
+		return *x.RetentionMs
+	}
+	return 0
+}
+
+func (x *UpdateBucketRequest) GetVersioning() Versioning {
+	if x != nil && x.Versioning != nil {
+		return *x.Versioning
+	}
+	return Versioning_VERSIONING_DISABLED
 }
 
 type DeleteBucketRequest struct {
@@ -2345,7 +2377,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\acpstore\x1a\x11cluster_map.proto\x1a\frepair.proto\"!\n" +
+	"\rcontrol.proto\x12\acpstore\x1a\x11cluster_map.proto\x1a\frepair.proto\x1a\x0fretention.proto\"!\n" +
 	"\tMapChange\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xa4\x01\n" +
 	"\x13RegisterNodeRequest\x12!\n" +
@@ -2440,7 +2472,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a?\n" +
 	"\x11GetLatenciesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc4\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9c\x02\n" +
 	"\x13CreateBucketRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\ris_write_once\x18\x02 \x01(\bR\visWriteOnce\x12\x1d\n" +
@@ -2448,14 +2480,24 @@ const file_control_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12\x1f\n" +
 	"\vknown_epoch\x18\x04 \x01(\x04R\n" +
 	"knownEpoch\x125\n" +
-	"\x17is_range_guard_disabled\x18\x05 \x01(\bR\x14isRangeGuardDisabled\"\xdb\x01\n" +
+	"\x17is_range_guard_disabled\x18\x05 \x01(\bR\x14isRangeGuardDisabled\x12!\n" +
+	"\fretention_ms\x18\x19 \x01(\x04R\vretentionMs\x123\n" +
+	"\n" +
+	"versioning\x18\x1a \x01(\x0e2\x13.cpstore.VersioningR\n" +
+	"versioning\"\xdd\x02\n" +
 	"\x13UpdateBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
 	"knownEpoch\x12:\n" +
 	"\x17is_range_guard_disabled\x18\x03 \x01(\bH\x00R\x14isRangeGuardDisabled\x88\x01\x01\x12.\n" +
-	"\x04cors\x18\x14 \x01(\v2\x1a.cpstore.CorsConfigurationR\x04corsB\x1a\n" +
-	"\x18_is_range_guard_disabled\"S\n" +
+	"\x04cors\x18\x14 \x01(\v2\x1a.cpstore.CorsConfigurationR\x04cors\x12&\n" +
+	"\fretention_ms\x18\x19 \x01(\x04H\x01R\vretentionMs\x88\x01\x01\x128\n" +
+	"\n" +
+	"versioning\x18\x1a \x01(\x0e2\x13.cpstore.VersioningH\x02R\n" +
+	"versioning\x88\x01\x01B\x1a\n" +
+	"\x18_is_range_guard_disabledB\x0f\n" +
+	"\r_retention_msB\r\n" +
+	"\v_versioning\"S\n" +
 	"\x13DeleteBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
@@ -2609,10 +2651,11 @@ var file_control_proto_goTypes = []any{
 	(*Disk)(nil),                   // 34: cpstore.Disk
 	(DiskClass)(0),                 // 35: cpstore.DiskClass
 	(*RepairReport)(nil),           // 36: cpstore.RepairReport
-	(*CorsConfiguration)(nil),      // 37: cpstore.CorsConfiguration
-	(*AccessKey)(nil),              // 38: cpstore.AccessKey
-	(*Settings)(nil),               // 39: cpstore.Settings
-	(*ClusterMap)(nil),             // 40: cpstore.ClusterMap
+	(Versioning)(0),                // 37: cpstore.Versioning
+	(*CorsConfiguration)(nil),      // 38: cpstore.CorsConfiguration
+	(*AccessKey)(nil),              // 39: cpstore.AccessKey
+	(*Settings)(nil),               // 40: cpstore.Settings
+	(*ClusterMap)(nil),             // 41: cpstore.ClusterMap
 }
 var file_control_proto_depIdxs = []int32{
 	33, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
@@ -2628,25 +2671,27 @@ var file_control_proto_depIdxs = []int32{
 	36, // 10: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
 	31, // 11: cpstore.ReportActivityRequest.put_latencies:type_name -> cpstore.ReportActivityRequest.PutLatenciesEntry
 	32, // 12: cpstore.ReportActivityRequest.get_latencies:type_name -> cpstore.ReportActivityRequest.GetLatenciesEntry
-	37, // 13: cpstore.UpdateBucketRequest.cors:type_name -> cpstore.CorsConfiguration
-	38, // 14: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
-	39, // 15: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
-	40, // 16: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
-	27, // 17: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
-	28, // 18: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
-	25, // 19: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
-	26, // 20: cpstore.ActivitySample.clients:type_name -> cpstore.ClientSample
-	8,  // 21: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
-	10, // 22: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
-	6,  // 23: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
-	5,  // 24: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
-	9,  // 25: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
-	40, // 26: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	37, // 13: cpstore.CreateBucketRequest.versioning:type_name -> cpstore.Versioning
+	38, // 14: cpstore.UpdateBucketRequest.cors:type_name -> cpstore.CorsConfiguration
+	37, // 15: cpstore.UpdateBucketRequest.versioning:type_name -> cpstore.Versioning
+	39, // 16: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
+	40, // 17: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
+	41, // 18: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
+	27, // 19: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
+	28, // 20: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
+	25, // 21: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
+	26, // 22: cpstore.ActivitySample.clients:type_name -> cpstore.ClientSample
+	8,  // 23: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
+	10, // 24: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
+	6,  // 25: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
+	5,  // 26: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
+	9,  // 27: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
+	41, // 28: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2656,6 +2701,7 @@ func file_control_proto_init() {
 	}
 	file_cluster_map_proto_init()
 	file_repair_proto_init()
+	file_retention_proto_init()
 	file_control_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

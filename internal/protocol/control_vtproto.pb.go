@@ -353,6 +353,8 @@ func (m *CreateBucketRequest) CloneVT() *CreateBucketRequest {
 	r.IsWriteOnce = m.IsWriteOnce
 	r.KnownEpoch = m.KnownEpoch
 	r.IsRangeGuardDisabled = m.IsRangeGuardDisabled
+	r.RetentionMs = m.RetentionMs
+	r.Versioning = m.Versioning
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -380,6 +382,14 @@ func (m *UpdateBucketRequest) CloneVT() *UpdateBucketRequest {
 	if rhs := m.IsRangeGuardDisabled; rhs != nil {
 		tmpVal := *rhs
 		r.IsRangeGuardDisabled = &tmpVal
+	}
+	if rhs := m.RetentionMs; rhs != nil {
+		tmpVal := *rhs
+		r.RetentionMs = &tmpVal
+	}
+	if rhs := m.Versioning; rhs != nil {
+		tmpVal := *rhs
+		r.Versioning = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1301,6 +1311,12 @@ func (this *CreateBucketRequest) EqualVT(that *CreateBucketRequest) bool {
 	if this.IsRangeGuardDisabled != that.IsRangeGuardDisabled {
 		return false
 	}
+	if this.RetentionMs != that.RetentionMs {
+		return false
+	}
+	if this.Versioning != that.Versioning {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1327,6 +1343,12 @@ func (this *UpdateBucketRequest) EqualVT(that *UpdateBucketRequest) bool {
 		return false
 	}
 	if !this.Cors.EqualVT(that.Cors) {
+		return false
+	}
+	if p, q := this.RetentionMs, that.RetentionMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.Versioning, that.Versioning; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2846,6 +2868,20 @@ func (m *CreateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Versioning != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Versioning))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.RetentionMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.IsRangeGuardDisabled {
 		i--
 		if m.IsRangeGuardDisabled {
@@ -2917,6 +2953,20 @@ func (m *UpdateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Versioning != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Versioning))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.RetentionMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RetentionMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Cors != nil {
 		size, err := m.Cors.MarshalToSizedBufferVT(dAtA[:i])
@@ -4400,6 +4450,12 @@ func (m *CreateBucketRequest) SizeVT() (n int) {
 	if m.IsRangeGuardDisabled {
 		n += 2
 	}
+	if m.RetentionMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionMs))
+	}
+	if m.Versioning != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Versioning))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4422,6 +4478,12 @@ func (m *UpdateBucketRequest) SizeVT() (n int) {
 	if m.Cors != nil {
 		l = m.Cors.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RetentionMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RetentionMs))
+	}
+	if m.Versioning != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Versioning))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7485,6 +7547,44 @@ func (m *CreateBucketRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRangeGuardDisabled = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionMs", wireType)
+			}
+			m.RetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Versioning", wireType)
+			}
+			m.Versioning = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Versioning |= Versioning(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7631,6 +7731,46 @@ func (m *UpdateBucketRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RetentionMs = &v
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Versioning", wireType)
+			}
+			var v Versioning
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= Versioning(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Versioning = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

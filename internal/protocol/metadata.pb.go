@@ -359,8 +359,12 @@ type ListObjectsRequest struct {
 	ReadStep ReadStep `protobuf:"varint,20,opt,name=read_step,json=readStep,proto3,enum=cpstore.ReadStep" json:"read_step,omitempty"`
 	// If set, a new session has the listed content. Otherwise it gets that of the reader's first range.
 	UsesListedSizes bool `protobuf:"varint,21,opt,name=uses_listed_sizes,json=usesListedSizes,proto3" json:"uses_listed_sizes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// LIST_VERSIONS only. If set, the entries of the key start are limited to those with a lower sequence.
+	EndSequence uint64 `protobuf:"varint,25,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+	// LIST_VERSIONS only. If set, only the key that equals prefix is listed.
+	IsExactKey    bool `protobuf:"varint,26,opt,name=is_exact_key,json=isExactKey,proto3" json:"is_exact_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListObjectsRequest) Reset() {
@@ -456,13 +460,32 @@ func (x *ListObjectsRequest) GetUsesListedSizes() bool {
 	return false
 }
 
+func (x *ListObjectsRequest) GetEndSequence() uint64 {
+	if x != nil {
+		return x.EndSequence
+	}
+	return 0
+}
+
+func (x *ListObjectsRequest) GetIsExactKey() bool {
+	if x != nil {
+		return x.IsExactKey
+	}
+	return false
+}
+
 type ListEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Unset for a common prefix. Without attributes and tags.
 	Object *Object `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
 	// The reader's session has another content; see ListObjectsRequest.read_step.
-	NeedsReopen   bool `protobuf:"varint,10,opt,name=needs_reopen,json=needsReopen,proto3" json:"needs_reopen,omitempty"`
+	NeedsReopen bool `protobuf:"varint,10,opt,name=needs_reopen,json=needsReopen,proto3" json:"needs_reopen,omitempty"`
+	// LIST_VERSIONS only. A key's entries are listed by descending sequence.
+	Sequence uint64 `protobuf:"varint,11,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	IsLatest bool   `protobuf:"varint,12,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
+	// When the version ceased to be current, or the delete marker was added. 0 for a current version.
+	RetiredUnixMs int64 `protobuf:"varint,13,opt,name=retired_unix_ms,json=retiredUnixMs,proto3" json:"retired_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +539,27 @@ func (x *ListEntry) GetNeedsReopen() bool {
 		return x.NeedsReopen
 	}
 	return false
+}
+
+func (x *ListEntry) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ListEntry) GetIsLatest() bool {
+	if x != nil {
+		return x.IsLatest
+	}
+	return false
+}
+
+func (x *ListEntry) GetRetiredUnixMs() int64 {
+	if x != nil {
+		return x.RetiredUnixMs
+	}
+	return 0
 }
 
 type ListObjectsResponse struct {
@@ -634,8 +678,7 @@ func (x *GetBucketUsageRequest) GetBucketIds() []uint32 {
 // GetBucketUsageResponse has sums over the answered shards, in the order of bucket_ids.
 type GetBucketUsageResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ObjectCounts  []uint64               `protobuf:"varint,1,rep,packed,name=object_counts,json=objectCounts,proto3" json:"object_counts,omitempty"`
-	ObjectBytes   []uint64               `protobuf:"varint,2,rep,packed,name=object_bytes,json=objectBytes,proto3" json:"object_bytes,omitempty"`
+	Usages        []*BucketUsage         `protobuf:"bytes,1,rep,name=usages,proto3" json:"usages,omitempty"`
 	Redirects     []*Redirect            `protobuf:"bytes,3,rep,name=redirects,proto3" json:"redirects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -671,16 +714,9 @@ func (*GetBucketUsageResponse) Descriptor() ([]byte, []int) {
 	return file_metadata_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *GetBucketUsageResponse) GetObjectCounts() []uint64 {
+func (x *GetBucketUsageResponse) GetUsages() []*BucketUsage {
 	if x != nil {
-		return x.ObjectCounts
-	}
-	return nil
-}
-
-func (x *GetBucketUsageResponse) GetObjectBytes() []uint64 {
-	if x != nil {
-		return x.ObjectBytes
+		return x.Usages
 	}
 	return nil
 }
@@ -690,6 +726,83 @@ func (x *GetBucketUsageResponse) GetRedirects() []*Redirect {
 		return x.Redirects
 	}
 	return nil
+}
+
+// BucketUsage counts versions and their sizes, without parity.
+type BucketUsage struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	ObjectCount       uint64                 `protobuf:"varint,1,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
+	ObjectBytes       uint64                 `protobuf:"varint,2,opt,name=object_bytes,json=objectBytes,proto3" json:"object_bytes,omitempty"`
+	RetainedCount     uint64                 `protobuf:"varint,3,opt,name=retained_count,json=retainedCount,proto3" json:"retained_count,omitempty"`
+	RetainedBytes     uint64                 `protobuf:"varint,4,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
+	DeleteMarkerCount uint64                 `protobuf:"varint,5,opt,name=delete_marker_count,json=deleteMarkerCount,proto3" json:"delete_marker_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *BucketUsage) Reset() {
+	*x = BucketUsage{}
+	mi := &file_metadata_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketUsage) ProtoMessage() {}
+
+func (x *BucketUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_metadata_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketUsage.ProtoReflect.Descriptor instead.
+func (*BucketUsage) Descriptor() ([]byte, []int) {
+	return file_metadata_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BucketUsage) GetObjectCount() uint64 {
+	if x != nil {
+		return x.ObjectCount
+	}
+	return 0
+}
+
+func (x *BucketUsage) GetObjectBytes() uint64 {
+	if x != nil {
+		return x.ObjectBytes
+	}
+	return 0
+}
+
+func (x *BucketUsage) GetRetainedCount() uint64 {
+	if x != nil {
+		return x.RetainedCount
+	}
+	return 0
+}
+
+func (x *BucketUsage) GetRetainedBytes() uint64 {
+	if x != nil {
+		return x.RetainedBytes
+	}
+	return 0
+}
+
+func (x *BucketUsage) GetDeleteMarkerCount() uint64 {
+	if x != nil {
+		return x.DeleteMarkerCount
+	}
+	return 0
 }
 
 // ListUploadsRequest lists multipart uploads in (key, upload ID) order.
@@ -710,7 +823,7 @@ type ListUploadsRequest struct {
 
 func (x *ListUploadsRequest) Reset() {
 	*x = ListUploadsRequest{}
-	mi := &file_metadata_proto_msgTypes[9]
+	mi := &file_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +835,7 @@ func (x *ListUploadsRequest) String() string {
 func (*ListUploadsRequest) ProtoMessage() {}
 
 func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[9]
+	mi := &file_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +848,7 @@ func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsRequest.ProtoReflect.Descriptor instead.
 func (*ListUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{9}
+	return file_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListUploadsRequest) GetShardIds() []uint32 {
@@ -798,7 +911,7 @@ type ListUploadsResponse struct {
 
 func (x *ListUploadsResponse) Reset() {
 	*x = ListUploadsResponse{}
-	mi := &file_metadata_proto_msgTypes[10]
+	mi := &file_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +923,7 @@ func (x *ListUploadsResponse) String() string {
 func (*ListUploadsResponse) ProtoMessage() {}
 
 func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[10]
+	mi := &file_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +936,7 @@ func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsResponse.ProtoReflect.Descriptor instead.
 func (*ListUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{10}
+	return file_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListUploadsResponse) GetUploads() []*Upload {
@@ -861,7 +974,7 @@ type ListPartsRequest struct {
 
 func (x *ListPartsRequest) Reset() {
 	*x = ListPartsRequest{}
-	mi := &file_metadata_proto_msgTypes[11]
+	mi := &file_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +986,7 @@ func (x *ListPartsRequest) String() string {
 func (*ListPartsRequest) ProtoMessage() {}
 
 func (x *ListPartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[11]
+	mi := &file_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +999,7 @@ func (x *ListPartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{11}
+	return file_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListPartsRequest) GetBucketId() uint32 {
@@ -935,7 +1048,7 @@ type ListPartsResponse struct {
 
 func (x *ListPartsResponse) Reset() {
 	*x = ListPartsResponse{}
-	mi := &file_metadata_proto_msgTypes[12]
+	mi := &file_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1060,7 @@ func (x *ListPartsResponse) String() string {
 func (*ListPartsResponse) ProtoMessage() {}
 
 func (x *ListPartsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[12]
+	mi := &file_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1073,7 @@ func (x *ListPartsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{12}
+	return file_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListPartsResponse) GetUpload() *Upload {
@@ -997,7 +1110,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_metadata_proto_msgTypes[13]
+	mi := &file_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1122,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[13]
+	mi := &file_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1135,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{13}
+	return file_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetOutcomeRequest) GetBucketId() uint32 {
@@ -1060,7 +1173,7 @@ type GetVerdictsRequest struct {
 
 func (x *GetVerdictsRequest) Reset() {
 	*x = GetVerdictsRequest{}
-	mi := &file_metadata_proto_msgTypes[14]
+	mi := &file_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1185,7 @@ func (x *GetVerdictsRequest) String() string {
 func (*GetVerdictsRequest) ProtoMessage() {}
 
 func (x *GetVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[14]
+	mi := &file_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1198,7 @@ func (x *GetVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{14}
+	return file_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetVerdictsRequest) GetDiskId() uint32 {
@@ -1120,7 +1233,7 @@ type GetVerdictsResponse struct {
 
 func (x *GetVerdictsResponse) Reset() {
 	*x = GetVerdictsResponse{}
-	mi := &file_metadata_proto_msgTypes[15]
+	mi := &file_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1245,7 @@ func (x *GetVerdictsResponse) String() string {
 func (*GetVerdictsResponse) ProtoMessage() {}
 
 func (x *GetVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[15]
+	mi := &file_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1258,7 @@ func (x *GetVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{15}
+	return file_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetVerdictsResponse) GetVerdicts() []byte {
@@ -1174,7 +1287,7 @@ type ReportFragmentsRequest struct {
 
 func (x *ReportFragmentsRequest) Reset() {
 	*x = ReportFragmentsRequest{}
-	mi := &file_metadata_proto_msgTypes[16]
+	mi := &file_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1299,7 @@ func (x *ReportFragmentsRequest) String() string {
 func (*ReportFragmentsRequest) ProtoMessage() {}
 
 func (x *ReportFragmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[16]
+	mi := &file_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1312,7 @@ func (x *ReportFragmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportFragmentsRequest.ProtoReflect.Descriptor instead.
 func (*ReportFragmentsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{16}
+	return file_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportFragmentsRequest) GetDiskId() uint32 {
@@ -1228,7 +1341,7 @@ type ProvisionalStripes struct {
 
 func (x *ProvisionalStripes) Reset() {
 	*x = ProvisionalStripes{}
-	mi := &file_metadata_proto_msgTypes[17]
+	mi := &file_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1353,7 @@ func (x *ProvisionalStripes) String() string {
 func (*ProvisionalStripes) ProtoMessage() {}
 
 func (x *ProvisionalStripes) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[17]
+	mi := &file_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1366,7 @@ func (x *ProvisionalStripes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvisionalStripes.ProtoReflect.Descriptor instead.
 func (*ProvisionalStripes) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{17}
+	return file_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProvisionalStripes) GetStripes() []*Stripe {
@@ -1274,7 +1387,7 @@ type ForwardLookupsRequest struct {
 
 func (x *ForwardLookupsRequest) Reset() {
 	*x = ForwardLookupsRequest{}
-	mi := &file_metadata_proto_msgTypes[18]
+	mi := &file_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1399,7 @@ func (x *ForwardLookupsRequest) String() string {
 func (*ForwardLookupsRequest) ProtoMessage() {}
 
 func (x *ForwardLookupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[18]
+	mi := &file_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1412,7 @@ func (x *ForwardLookupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardLookupsRequest.ProtoReflect.Descriptor instead.
 func (*ForwardLookupsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{18}
+	return file_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ForwardLookupsRequest) GetShardId() uint32 {
@@ -1329,7 +1442,7 @@ type ForwardedLookup struct {
 
 func (x *ForwardedLookup) Reset() {
 	*x = ForwardedLookup{}
-	mi := &file_metadata_proto_msgTypes[19]
+	mi := &file_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1454,7 @@ func (x *ForwardedLookup) String() string {
 func (*ForwardedLookup) ProtoMessage() {}
 
 func (x *ForwardedLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[19]
+	mi := &file_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1467,7 @@ func (x *ForwardedLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedLookup.ProtoReflect.Descriptor instead.
 func (*ForwardedLookup) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{19}
+	return file_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ForwardedLookup) GetRequest() *LookupRequest {
@@ -1388,7 +1501,7 @@ type ForwardLookupsResponse struct {
 
 func (x *ForwardLookupsResponse) Reset() {
 	*x = ForwardLookupsResponse{}
-	mi := &file_metadata_proto_msgTypes[20]
+	mi := &file_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1513,7 @@ func (x *ForwardLookupsResponse) String() string {
 func (*ForwardLookupsResponse) ProtoMessage() {}
 
 func (x *ForwardLookupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[20]
+	mi := &file_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1526,7 @@ func (x *ForwardLookupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardLookupsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardLookupsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{20}
+	return file_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ForwardLookupsResponse) GetResults() []*LookupResult {
@@ -1434,7 +1547,7 @@ type LookupResult struct {
 
 func (x *LookupResult) Reset() {
 	*x = LookupResult{}
-	mi := &file_metadata_proto_msgTypes[21]
+	mi := &file_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1559,7 @@ func (x *LookupResult) String() string {
 func (*LookupResult) ProtoMessage() {}
 
 func (x *LookupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[21]
+	mi := &file_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1572,7 @@ func (x *LookupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResult.ProtoReflect.Descriptor instead.
 func (*LookupResult) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{21}
+	return file_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LookupResult) GetResponse() *LookupResponse {
@@ -1485,7 +1598,7 @@ type GetRequestRateRequest struct {
 
 func (x *GetRequestRateRequest) Reset() {
 	*x = GetRequestRateRequest{}
-	mi := &file_metadata_proto_msgTypes[22]
+	mi := &file_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1610,7 @@ func (x *GetRequestRateRequest) String() string {
 func (*GetRequestRateRequest) ProtoMessage() {}
 
 func (x *GetRequestRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[22]
+	mi := &file_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1623,7 @@ func (x *GetRequestRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequestRateRequest.ProtoReflect.Descriptor instead.
 func (*GetRequestRateRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{22}
+	return file_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetRequestRateRequest) GetLeaderNodeId() uint32 {
@@ -1530,7 +1643,7 @@ type GetRequestRateResponse struct {
 
 func (x *GetRequestRateResponse) Reset() {
 	*x = GetRequestRateResponse{}
-	mi := &file_metadata_proto_msgTypes[23]
+	mi := &file_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1655,7 @@ func (x *GetRequestRateResponse) String() string {
 func (*GetRequestRateResponse) ProtoMessage() {}
 
 func (x *GetRequestRateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[23]
+	mi := &file_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1668,7 @@ func (x *GetRequestRateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequestRateResponse.ProtoReflect.Descriptor instead.
 func (*GetRequestRateResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{23}
+	return file_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetRequestRateResponse) GetRequestsPerSecond() uint32 {
@@ -1578,7 +1691,7 @@ type RoundTripProbe struct {
 
 func (x *RoundTripProbe) Reset() {
 	*x = RoundTripProbe{}
-	mi := &file_metadata_proto_msgTypes[24]
+	mi := &file_metadata_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1703,7 @@ func (x *RoundTripProbe) String() string {
 func (*RoundTripProbe) ProtoMessage() {}
 
 func (x *RoundTripProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[24]
+	mi := &file_metadata_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1716,7 @@ func (x *RoundTripProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTripProbe.ProtoReflect.Descriptor instead.
 func (*RoundTripProbe) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{24}
+	return file_metadata_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RoundTripProbe) GetClockNs() int64 {
@@ -1643,7 +1756,7 @@ const file_metadata_proto_rawDesc = "" +
 	"\bsessions\x18\x01 \x03(\v2\x14.cpstore.ReadSessionR\bsessions\"K\n" +
 	"\bRedirect\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xa9\x02\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xee\x02\n" +
 	"\x12ListObjectsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
@@ -1653,12 +1766,18 @@ const file_metadata_proto_rawDesc = "" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1b\n" +
 	"\treader_id\x18\a \x01(\x06R\breaderId\x12.\n" +
 	"\tread_step\x18\x14 \x01(\x0e2\x11.cpstore.ReadStepR\breadStep\x12*\n" +
-	"\x11uses_listed_sizes\x18\x15 \x01(\bR\x0fusesListedSizes\"i\n" +
+	"\x11uses_listed_sizes\x18\x15 \x01(\bR\x0fusesListedSizes\x12!\n" +
+	"\fend_sequence\x18\x19 \x01(\x04R\vendSequence\x12 \n" +
+	"\fis_exact_key\x18\x1a \x01(\bR\n" +
+	"isExactKey\"\xca\x01\n" +
 	"\tListEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
 	"\x06object\x18\x02 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12!\n" +
 	"\fneeds_reopen\x18\n" +
-	" \x01(\bR\vneedsReopen\"\x97\x01\n" +
+	" \x01(\bR\vneedsReopen\x12\x1a\n" +
+	"\bsequence\x18\v \x01(\x04R\bsequence\x12\x1b\n" +
+	"\tis_latest\x18\f \x01(\bR\bisLatest\x12&\n" +
+	"\x0fretired_unix_ms\x18\r \x01(\x03R\rretiredUnixMs\"\x97\x01\n" +
 	"\x13ListObjectsResponse\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.cpstore.ListEntryR\aentries\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12/\n" +
@@ -1666,11 +1785,16 @@ const file_metadata_proto_rawDesc = "" +
 	"\x15GetBucketUsageRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1d\n" +
 	"\n" +
-	"bucket_ids\x18\x02 \x03(\rR\tbucketIds\"\x91\x01\n" +
-	"\x16GetBucketUsageResponse\x12#\n" +
-	"\robject_counts\x18\x01 \x03(\x04R\fobjectCounts\x12!\n" +
-	"\fobject_bytes\x18\x02 \x03(\x04R\vobjectBytes\x12/\n" +
-	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\xe6\x01\n" +
+	"bucket_ids\x18\x02 \x03(\rR\tbucketIds\"w\n" +
+	"\x16GetBucketUsageResponse\x12,\n" +
+	"\x06usages\x18\x01 \x03(\v2\x14.cpstore.BucketUsageR\x06usages\x12/\n" +
+	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\xd1\x01\n" +
+	"\vBucketUsage\x12!\n" +
+	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12!\n" +
+	"\fobject_bytes\x18\x02 \x01(\x04R\vobjectBytes\x12%\n" +
+	"\x0eretained_count\x18\x03 \x01(\x04R\rretainedCount\x12%\n" +
+	"\x0eretained_bytes\x18\x04 \x01(\x04R\rretainedBytes\x12.\n" +
+	"\x13delete_marker_count\x18\x05 \x01(\x04R\x11deleteMarkerCount\"\xe6\x01\n" +
 	"\x12ListUploadsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
@@ -1748,7 +1872,7 @@ func file_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_metadata_proto_goTypes = []any{
 	(Verdict)(0),                    // 0: cpstore.Verdict
 	(*ProposeRequest)(nil),          // 1: cpstore.ProposeRequest
@@ -1760,58 +1884,60 @@ var file_metadata_proto_goTypes = []any{
 	(*ListObjectsResponse)(nil),     // 7: cpstore.ListObjectsResponse
 	(*GetBucketUsageRequest)(nil),   // 8: cpstore.GetBucketUsageRequest
 	(*GetBucketUsageResponse)(nil),  // 9: cpstore.GetBucketUsageResponse
-	(*ListUploadsRequest)(nil),      // 10: cpstore.ListUploadsRequest
-	(*ListUploadsResponse)(nil),     // 11: cpstore.ListUploadsResponse
-	(*ListPartsRequest)(nil),        // 12: cpstore.ListPartsRequest
-	(*ListPartsResponse)(nil),       // 13: cpstore.ListPartsResponse
-	(*GetOutcomeRequest)(nil),       // 14: cpstore.GetOutcomeRequest
-	(*GetVerdictsRequest)(nil),      // 15: cpstore.GetVerdictsRequest
-	(*GetVerdictsResponse)(nil),     // 16: cpstore.GetVerdictsResponse
-	(*ReportFragmentsRequest)(nil),  // 17: cpstore.ReportFragmentsRequest
-	(*ProvisionalStripes)(nil),      // 18: cpstore.ProvisionalStripes
-	(*ForwardLookupsRequest)(nil),   // 19: cpstore.ForwardLookupsRequest
-	(*ForwardedLookup)(nil),         // 20: cpstore.ForwardedLookup
-	(*ForwardLookupsResponse)(nil),  // 21: cpstore.ForwardLookupsResponse
-	(*LookupResult)(nil),            // 22: cpstore.LookupResult
-	(*GetRequestRateRequest)(nil),   // 23: cpstore.GetRequestRateRequest
-	(*GetRequestRateResponse)(nil),  // 24: cpstore.GetRequestRateResponse
-	(*RoundTripProbe)(nil),          // 25: cpstore.RoundTripProbe
-	(*Command)(nil),                 // 26: cpstore.Command
-	(ReadStep)(0),                   // 27: cpstore.ReadStep
-	(*Object)(nil),                  // 28: cpstore.Object
-	(*Upload)(nil),                  // 29: cpstore.Upload
-	(*Part)(nil),                    // 30: cpstore.Part
-	(*Write)(nil),                   // 31: cpstore.Write
-	(*Stripe)(nil),                  // 32: cpstore.Stripe
-	(*LookupRequest)(nil),           // 33: cpstore.LookupRequest
-	(*LookupResponse)(nil),          // 34: cpstore.LookupResponse
-	(*Error)(nil),                   // 35: cpstore.Error
+	(*BucketUsage)(nil),             // 10: cpstore.BucketUsage
+	(*ListUploadsRequest)(nil),      // 11: cpstore.ListUploadsRequest
+	(*ListUploadsResponse)(nil),     // 12: cpstore.ListUploadsResponse
+	(*ListPartsRequest)(nil),        // 13: cpstore.ListPartsRequest
+	(*ListPartsResponse)(nil),       // 14: cpstore.ListPartsResponse
+	(*GetOutcomeRequest)(nil),       // 15: cpstore.GetOutcomeRequest
+	(*GetVerdictsRequest)(nil),      // 16: cpstore.GetVerdictsRequest
+	(*GetVerdictsResponse)(nil),     // 17: cpstore.GetVerdictsResponse
+	(*ReportFragmentsRequest)(nil),  // 18: cpstore.ReportFragmentsRequest
+	(*ProvisionalStripes)(nil),      // 19: cpstore.ProvisionalStripes
+	(*ForwardLookupsRequest)(nil),   // 20: cpstore.ForwardLookupsRequest
+	(*ForwardedLookup)(nil),         // 21: cpstore.ForwardedLookup
+	(*ForwardLookupsResponse)(nil),  // 22: cpstore.ForwardLookupsResponse
+	(*LookupResult)(nil),            // 23: cpstore.LookupResult
+	(*GetRequestRateRequest)(nil),   // 24: cpstore.GetRequestRateRequest
+	(*GetRequestRateResponse)(nil),  // 25: cpstore.GetRequestRateResponse
+	(*RoundTripProbe)(nil),          // 26: cpstore.RoundTripProbe
+	(*Command)(nil),                 // 27: cpstore.Command
+	(ReadStep)(0),                   // 28: cpstore.ReadStep
+	(*Object)(nil),                  // 29: cpstore.Object
+	(*Upload)(nil),                  // 30: cpstore.Upload
+	(*Part)(nil),                    // 31: cpstore.Part
+	(*Write)(nil),                   // 32: cpstore.Write
+	(*Stripe)(nil),                  // 33: cpstore.Stripe
+	(*LookupRequest)(nil),           // 34: cpstore.LookupRequest
+	(*LookupResponse)(nil),          // 35: cpstore.LookupResponse
+	(*Error)(nil),                   // 36: cpstore.Error
 }
 var file_metadata_proto_depIdxs = []int32{
-	26, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
+	27, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
 	2,  // 1: cpstore.CopyReadSessionsRequest.sessions:type_name -> cpstore.ReadSession
-	27, // 2: cpstore.ListObjectsRequest.read_step:type_name -> cpstore.ReadStep
-	28, // 3: cpstore.ListEntry.object:type_name -> cpstore.Object
+	28, // 2: cpstore.ListObjectsRequest.read_step:type_name -> cpstore.ReadStep
+	29, // 3: cpstore.ListEntry.object:type_name -> cpstore.Object
 	6,  // 4: cpstore.ListObjectsResponse.entries:type_name -> cpstore.ListEntry
 	4,  // 5: cpstore.ListObjectsResponse.redirects:type_name -> cpstore.Redirect
-	4,  // 6: cpstore.GetBucketUsageResponse.redirects:type_name -> cpstore.Redirect
-	29, // 7: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
-	4,  // 8: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
-	29, // 9: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
-	30, // 10: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
-	31, // 11: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
-	4,  // 12: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
-	32, // 13: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
-	20, // 14: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
-	33, // 15: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
-	22, // 16: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
-	34, // 17: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
-	35, // 18: cpstore.LookupResult.error:type_name -> cpstore.Error
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	10, // 6: cpstore.GetBucketUsageResponse.usages:type_name -> cpstore.BucketUsage
+	4,  // 7: cpstore.GetBucketUsageResponse.redirects:type_name -> cpstore.Redirect
+	30, // 8: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
+	4,  // 9: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
+	30, // 10: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
+	31, // 11: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
+	32, // 12: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
+	4,  // 13: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
+	33, // 14: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
+	21, // 15: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
+	34, // 16: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
+	23, // 17: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
+	35, // 18: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
+	36, // 19: cpstore.LookupResult.error:type_name -> cpstore.Error
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_metadata_proto_init() }
@@ -1828,7 +1954,7 @@ func file_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metadata_proto_rawDesc), len(file_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -117,6 +117,8 @@ func (m *ListObjectsRequest) CloneVT() *ListObjectsRequest {
 	r.ReaderId = m.ReaderId
 	r.ReadStep = m.ReadStep
 	r.UsesListedSizes = m.UsesListedSizes
+	r.EndSequence = m.EndSequence
+	r.IsExactKey = m.IsExactKey
 	if rhs := m.ShardIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -146,6 +148,9 @@ func (m *ListEntry) CloneVT() *ListEntry {
 	r.Key = m.Key
 	r.Object = m.Object.CloneVT()
 	r.NeedsReopen = m.NeedsReopen
+	r.Sequence = m.Sequence
+	r.IsLatest = m.IsLatest
+	r.RetiredUnixMs = m.RetiredUnixMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -219,15 +224,12 @@ func (m *GetBucketUsageResponse) CloneVT() *GetBucketUsageResponse {
 		return (*GetBucketUsageResponse)(nil)
 	}
 	r := new(GetBucketUsageResponse)
-	if rhs := m.ObjectCounts; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.ObjectCounts = tmpContainer
-	}
-	if rhs := m.ObjectBytes; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.ObjectBytes = tmpContainer
+	if rhs := m.Usages; rhs != nil {
+		tmpContainer := make([]*BucketUsage, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Usages = tmpContainer
 	}
 	if rhs := m.Redirects; rhs != nil {
 		tmpContainer := make([]*Redirect, len(rhs))
@@ -244,6 +246,27 @@ func (m *GetBucketUsageResponse) CloneVT() *GetBucketUsageResponse {
 }
 
 func (m *GetBucketUsageResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *BucketUsage) CloneVT() *BucketUsage {
+	if m == nil {
+		return (*BucketUsage)(nil)
+	}
+	r := new(BucketUsage)
+	r.ObjectCount = m.ObjectCount
+	r.ObjectBytes = m.ObjectBytes
+	r.RetainedCount = m.RetainedCount
+	r.RetainedBytes = m.RetainedBytes
+	r.DeleteMarkerCount = m.DeleteMarkerCount
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *BucketUsage) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -772,6 +795,12 @@ func (this *ListObjectsRequest) EqualVT(that *ListObjectsRequest) bool {
 	if this.UsesListedSizes != that.UsesListedSizes {
 		return false
 	}
+	if this.EndSequence != that.EndSequence {
+		return false
+	}
+	if this.IsExactKey != that.IsExactKey {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -795,6 +824,15 @@ func (this *ListEntry) EqualVT(that *ListEntry) bool {
 		return false
 	}
 	if this.NeedsReopen != that.NeedsReopen {
+		return false
+	}
+	if this.Sequence != that.Sequence {
+		return false
+	}
+	if this.IsLatest != that.IsLatest {
+		return false
+	}
+	if this.RetiredUnixMs != that.RetiredUnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -900,22 +938,21 @@ func (this *GetBucketUsageResponse) EqualVT(that *GetBucketUsageResponse) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if len(this.ObjectCounts) != len(that.ObjectCounts) {
+	if len(this.Usages) != len(that.Usages) {
 		return false
 	}
-	for i, vx := range this.ObjectCounts {
-		vy := that.ObjectCounts[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.ObjectBytes) != len(that.ObjectBytes) {
-		return false
-	}
-	for i, vx := range this.ObjectBytes {
-		vy := that.ObjectBytes[i]
-		if vx != vy {
-			return false
+	for i, vx := range this.Usages {
+		vy := that.Usages[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &BucketUsage{}
+			}
+			if q == nil {
+				q = &BucketUsage{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	if len(this.Redirects) != len(that.Redirects) {
@@ -940,6 +977,37 @@ func (this *GetBucketUsageResponse) EqualVT(that *GetBucketUsageResponse) bool {
 
 func (this *GetBucketUsageResponse) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*GetBucketUsageResponse)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *BucketUsage) EqualVT(that *BucketUsage) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ObjectCount != that.ObjectCount {
+		return false
+	}
+	if this.ObjectBytes != that.ObjectBytes {
+		return false
+	}
+	if this.RetainedCount != that.RetainedCount {
+		return false
+	}
+	if this.RetainedBytes != that.RetainedBytes {
+		return false
+	}
+	if this.DeleteMarkerCount != that.DeleteMarkerCount {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *BucketUsage) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*BucketUsage)
 	if !ok {
 		return false
 	}
@@ -1695,6 +1763,25 @@ func (m *ListObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsExactKey {
+		i--
+		if m.IsExactKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.EndSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndSequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.UsesListedSizes {
 		i--
 		if m.UsesListedSizes {
@@ -1803,6 +1890,26 @@ func (m *ListEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetiredUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetiredUnixMs))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.IsLatest {
+		i--
+		if m.IsLatest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.Sequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.NeedsReopen {
 		i--
@@ -2016,45 +2123,75 @@ func (m *GetBucketUsageResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 			dAtA[i] = 0x1a
 		}
 	}
-	if len(m.ObjectBytes) > 0 {
-		var pksize2 int
-		for _, num := range m.ObjectBytes {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.ObjectBytes {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
+	if len(m.Usages) > 0 {
+		for iNdEx := len(m.Usages) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Usages[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x12
 	}
-	if len(m.ObjectCounts) > 0 {
-		var pksize4 int
-		for _, num := range m.ObjectCounts {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize4
-		j3 := i
-		for _, num := range m.ObjectCounts {
-			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j3++
-			}
-			dAtA[j3] = uint8(num)
-			j3++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+	return len(dAtA) - i, nil
+}
+
+func (m *BucketUsage) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *BucketUsage) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *BucketUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeleteMarkerCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeleteMarkerCount))
 		i--
-		dAtA[i] = 0xa
+		dAtA[i] = 0x28
+	}
+	if m.RetainedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedBytes))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.RetainedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedCount))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.ObjectBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObjectBytes))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.ObjectCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObjectCount))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -3047,6 +3184,12 @@ func (m *ListObjectsRequest) SizeVT() (n int) {
 	if m.UsesListedSizes {
 		n += 3
 	}
+	if m.EndSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EndSequence))
+	}
+	if m.IsExactKey {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3067,6 +3210,15 @@ func (m *ListEntry) SizeVT() (n int) {
 	}
 	if m.NeedsReopen {
 		n += 2
+	}
+	if m.Sequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
+	if m.IsLatest {
+		n += 2
+	}
+	if m.RetiredUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetiredUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3127,25 +3279,42 @@ func (m *GetBucketUsageResponse) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if len(m.ObjectCounts) > 0 {
-		l = 0
-		for _, e := range m.ObjectCounts {
-			l += protohelpers.SizeOfVarint(uint64(e))
+	if len(m.Usages) > 0 {
+		for _, e := range m.Usages {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if len(m.ObjectBytes) > 0 {
-		l = 0
-		for _, e := range m.ObjectBytes {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if len(m.Redirects) > 0 {
 		for _, e := range m.Redirects {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *BucketUsage) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ObjectCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObjectCount))
+	}
+	if m.ObjectBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObjectBytes))
+	}
+	if m.RetainedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedCount))
+	}
+	if m.RetainedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedBytes))
+	}
+	if m.DeleteMarkerCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeleteMarkerCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4264,6 +4433,45 @@ func (m *ListObjectsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UsesListedSizes = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndSequence", wireType)
+			}
+			m.EndSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExactKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExactKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4403,6 +4611,64 @@ func (m *ListEntry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsReopen = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLatest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLatest = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredUnixMs", wireType)
+			}
+			m.RetiredUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetiredUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4797,157 +5063,39 @@ func (m *GetBucketUsageResponse) UnmarshalVT(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Usages", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
 				}
-				m.ObjectCounts = append(m.ObjectCounts, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
+				if iNdEx >= l {
 					return io.ErrUnexpectedEOF
 				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
 				}
-				elementCount = count
-				if elementCount != 0 && len(m.ObjectCounts) == 0 {
-					m.ObjectCounts = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.ObjectCounts = append(m.ObjectCounts, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field ObjectCounts", wireType)
 			}
-		case 2:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.ObjectBytes = append(m.ObjectBytes, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.ObjectBytes) == 0 {
-					m.ObjectBytes = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.ObjectBytes = append(m.ObjectBytes, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field ObjectBytes", wireType)
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
 			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Usages = append(m.Usages, &BucketUsage{})
+			if err := m.Usages[len(m.Usages)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Redirects", wireType)
@@ -4982,6 +5130,152 @@ func (m *GetBucketUsageResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *BucketUsage) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: BucketUsage: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: BucketUsage: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObjectCount", wireType)
+			}
+			m.ObjectCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObjectCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObjectBytes", wireType)
+			}
+			m.ObjectBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObjectBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedCount", wireType)
+			}
+			m.RetainedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedBytes", wireType)
+			}
+			m.RetainedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeleteMarkerCount", wireType)
+			}
+			m.DeleteMarkerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeleteMarkerCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -245,9 +245,14 @@ type Object struct {
 	// From Revision2, only the same bytes may replace this version, and their version inherits the flag.
 	IsImmutable bool `protobuf:"varint,10,opt,name=is_immutable,json=isImmutable,proto3" json:"is_immutable,omitempty"`
 	// CRC-64/NVME of the content, whatever its parts. 0 if a client of v0.2.0 or earlier wrote any of it.
-	Crc64         uint64 `protobuf:"fixed64,11,opt,name=crc64,proto3" json:"crc64,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Crc64 uint64 `protobuf:"fixed64,11,opt,name=crc64,proto3" json:"crc64,omitempty"`
+	// The log index of the first commit, which stays when a retained version becomes current again.
+	// 0 for the null version, which is written while versioning is not enabled. Read it with ResolveVersionID.
+	VersionId uint64 `protobuf:"varint,12,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// Only in lookups by version ID and in listings of versions.
+	IsDeleteMarker bool `protobuf:"varint,13,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -355,6 +360,20 @@ func (x *Object) GetCrc64() uint64 {
 		return x.Crc64
 	}
 	return 0
+}
+
+func (x *Object) GetVersionId() uint64 {
+	if x != nil {
+		return x.VersionId
+	}
+	return 0
+}
+
+func (x *Object) GetIsDeleteMarker() bool {
+	if x != nil {
+		return x.IsDeleteMarker
+	}
+	return false
 }
 
 type Attributes struct {
@@ -599,8 +618,15 @@ type Outcome struct {
 	Receipt []byte `protobuf:"bytes,5,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// The write's own condition held, but the key's content is immutable and differs.
 	ViolatesImmutability bool `protobuf:"varint,6,opt,name=violates_immutability,json=violatesImmutability,proto3" json:"violates_immutability,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The Object.version_id of what the write has added, restored or permanently deleted.
+	VersionId      uint64 `protobuf:"varint,10,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	IsDeleteMarker bool   `protobuf:"varint,11,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
+	// The version that an Undelete or a DeleteVersion selects does not exist.
+	IsVersionMissing bool `protobuf:"varint,12,opt,name=is_version_missing,json=isVersionMissing,proto3" json:"is_version_missing,omitempty"`
+	// A DeleteVersion lacked bypasses_retention.
+	ViolatesRetention bool `protobuf:"varint,13,opt,name=violates_retention,json=violatesRetention,proto3" json:"violates_retention,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -671,6 +697,34 @@ func (x *Outcome) GetReceipt() []byte {
 func (x *Outcome) GetViolatesImmutability() bool {
 	if x != nil {
 		return x.ViolatesImmutability
+	}
+	return false
+}
+
+func (x *Outcome) GetVersionId() uint64 {
+	if x != nil {
+		return x.VersionId
+	}
+	return 0
+}
+
+func (x *Outcome) GetIsDeleteMarker() bool {
+	if x != nil {
+		return x.IsDeleteMarker
+	}
+	return false
+}
+
+func (x *Outcome) GetIsVersionMissing() bool {
+	if x != nil {
+		return x.IsVersionMissing
+	}
+	return false
+}
+
+func (x *Outcome) GetViolatesRetention() bool {
+	if x != nil {
+		return x.ViolatesRetention
 	}
 	return false
 }
@@ -884,7 +938,7 @@ const file_object_proto_rawDesc = "" +
 	"\vReplacement\x12%\n" +
 	"\x0efragment_index\x18\x01 \x01(\rR\rfragmentIndex\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xb7\x02\n" +
+	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\x80\x03\n" +
 	"\x06Object\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -900,7 +954,10 @@ const file_object_proto_rawDesc = "" +
 	"\bwrite_id\x18\t \x01(\fR\awriteId\x12!\n" +
 	"\fis_immutable\x18\n" +
 	" \x01(\bR\visImmutable\x12\x14\n" +
-	"\x05crc64\x18\v \x01(\x06R\x05crc64\"\xae\x02\n" +
+	"\x05crc64\x18\v \x01(\x06R\x05crc64\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\f \x01(\x04R\tversionId\x12(\n" +
+	"\x10is_delete_marker\x18\r \x01(\bR\x0eisDeleteMarker\"\xae\x02\n" +
 	"\n" +
 	"Attributes\x12J\n" +
 	"\ruser_metadata\x18\x01 \x03(\v2%.cpstore.Attributes.UserMetadataEntryR\fuserMetadata\x12P\n" +
@@ -925,14 +982,20 @@ const file_object_proto_rawDesc = "" +
 	"\vif_not_etag\x18\x05 \x01(\tR\tifNotEtag\"=\n" +
 	"\x05Write\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
-	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\xf1\x01\n" +
+	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\x97\x03\n" +
 	"\aOutcome\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.cpstore.OutcomeKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12)\n" +
 	"\x10previous_version\x18\x03 \x01(\x04R\x0fpreviousVersion\x12(\n" +
 	"\x10modified_unix_ms\x18\x04 \x01(\x03R\x0emodifiedUnixMs\x12\x18\n" +
 	"\areceipt\x18\x05 \x01(\fR\areceipt\x123\n" +
-	"\x15violates_immutability\x18\x06 \x01(\bR\x14violatesImmutability\"\xdb\x01\n" +
+	"\x15violates_immutability\x18\x06 \x01(\bR\x14violatesImmutability\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\n" +
+	" \x01(\x04R\tversionId\x12(\n" +
+	"\x10is_delete_marker\x18\v \x01(\bR\x0eisDeleteMarker\x12,\n" +
+	"\x12is_version_missing\x18\f \x01(\bR\x10isVersionMissing\x12-\n" +
+	"\x12violates_retention\x18\r \x01(\bR\x11violatesRetention\"\xdb\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x17\n" +
 	"\apart_id\x18\x02 \x01(\fR\x06partId\x12\x12\n" +

@@ -95,6 +95,8 @@ func (m *Object) CloneVT() *Object {
 	r.PartCount = m.PartCount
 	r.IsImmutable = m.IsImmutable
 	r.Crc64 = m.Crc64
+	r.VersionId = m.VersionId
+	r.IsDeleteMarker = m.IsDeleteMarker
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -232,6 +234,10 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.PreviousVersion = m.PreviousVersion
 	r.ModifiedUnixMs = m.ModifiedUnixMs
 	r.ViolatesImmutability = m.ViolatesImmutability
+	r.VersionId = m.VersionId
+	r.IsDeleteMarker = m.IsDeleteMarker
+	r.IsVersionMissing = m.IsVersionMissing
+	r.ViolatesRetention = m.ViolatesRetention
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -442,6 +448,12 @@ func (this *Object) EqualVT(that *Object) bool {
 	if this.Crc64 != that.Crc64 {
 		return false
 	}
+	if this.VersionId != that.VersionId {
+		return false
+	}
+	if this.IsDeleteMarker != that.IsDeleteMarker {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -595,6 +607,18 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 		return false
 	}
 	if this.ViolatesImmutability != that.ViolatesImmutability {
+		return false
+	}
+	if this.VersionId != that.VersionId {
+		return false
+	}
+	if this.IsDeleteMarker != that.IsDeleteMarker {
+		return false
+	}
+	if this.IsVersionMissing != that.IsVersionMissing {
+		return false
+	}
+	if this.ViolatesRetention != that.ViolatesRetention {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -851,6 +875,21 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDeleteMarker {
+		i--
+		if m.IsDeleteMarker {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.VersionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionId))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Crc64 != 0 {
 		i -= 8
@@ -1196,6 +1235,41 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ViolatesRetention {
+		i--
+		if m.ViolatesRetention {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.IsVersionMissing {
+		i--
+		if m.IsVersionMissing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.IsDeleteMarker {
+		i--
+		if m.IsDeleteMarker {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.VersionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionId))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.ViolatesImmutability {
 		i--
 		if m.ViolatesImmutability {
@@ -1494,6 +1568,12 @@ func (m *Object) SizeVT() (n int) {
 	if m.Crc64 != 0 {
 		n += 9
 	}
+	if m.VersionId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VersionId))
+	}
+	if m.IsDeleteMarker {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1609,6 +1689,18 @@ func (m *Outcome) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ViolatesImmutability {
+		n += 2
+	}
+	if m.VersionId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VersionId))
+	}
+	if m.IsDeleteMarker {
+		n += 2
+	}
+	if m.IsVersionMissing {
+		n += 2
+	}
+	if m.ViolatesRetention {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2396,6 +2488,45 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Crc64 = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionId", wireType)
+			}
+			m.VersionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VersionId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeleteMarker", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeleteMarker = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3338,6 +3469,85 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ViolatesImmutability = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionId", wireType)
+			}
+			m.VersionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VersionId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeleteMarker", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeleteMarker = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsVersionMissing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsVersionMissing = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ViolatesRetention", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ViolatesRetention = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

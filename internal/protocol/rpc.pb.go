@@ -50,6 +50,7 @@ const (
 	Method_COMPARE_DIGESTS  Method = 34
 	Method_WATCH_OBJECTS    Method = 37
 	Method_GET_BUCKET_USAGE Method = 96
+	Method_LIST_VERSIONS    Method = 110 // Takes ListObjectsRequest; returns ListObjectsResponse.
 	// Every metadata server.
 	Method_WATCH_MAP          Method = 40 // Returns ClusterMap.
 	Method_RAFT_MESSAGES      Method = 41 // One-way; the payload is a multiraft batch.
@@ -105,6 +106,7 @@ var (
 		34:  "COMPARE_DIGESTS",
 		37:  "WATCH_OBJECTS",
 		96:  "GET_BUCKET_USAGE",
+		110: "LIST_VERSIONS",
 		40:  "WATCH_MAP",
 		41:  "RAFT_MESSAGES",
 		42:  "RAFT_SNAPSHOT",
@@ -154,6 +156,7 @@ var (
 		"COMPARE_DIGESTS":    34,
 		"WATCH_OBJECTS":      37,
 		"GET_BUCKET_USAGE":   96,
+		"LIST_VERSIONS":      110,
 		"WATCH_MAP":          40,
 		"RAFT_MESSAGES":      41,
 		"RAFT_SNAPSHOT":      42,
@@ -678,7 +681,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12'\n" +
 	"\x06method\x18\x06 \x01(\x0e2\x0f.cpstore.MethodR\x06method\x12\x17\n" +
 	"\acall_id\x18\a \x01(\x04R\x06callId\x12%\n" +
-	"\x0eaccepts_timing\x18\b \x01(\bR\racceptsTiming*\xf8\x06\n" +
+	"\x0eaccepts_timing\x18\b \x01(\bR\racceptsTiming*\x8b\a\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -703,7 +706,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\x0fFORWARD_LOOKUPS\x10\x1d\x12\x13\n" +
 	"\x0fCOMPARE_DIGESTS\x10\"\x12\x11\n" +
 	"\rWATCH_OBJECTS\x10%\x12\x14\n" +
-	"\x10GET_BUCKET_USAGE\x10`\x12\r\n" +
+	"\x10GET_BUCKET_USAGE\x10`\x12\x11\n" +
+	"\rLIST_VERSIONS\x10n\x12\r\n" +
 	"\tWATCH_MAP\x10(\x12\x11\n" +
 	"\rRAFT_MESSAGES\x10)\x12\x11\n" +
 	"\rRAFT_SNAPSHOT\x10*\x12\x0f\n" +

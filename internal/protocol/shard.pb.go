@@ -98,6 +98,8 @@ type Command struct {
 	IsClockUnconfirmed bool `protobuf:"varint,7,opt,name=is_clock_unconfirmed,json=isClockUnconfirmed,proto3" json:"is_clock_unconfirmed,omitempty"`
 	// The epoch of the map against which the leader checked the disks of new fragments, or 0 if there are none.
 	PlacementEpoch uint64 `protobuf:"varint,9,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
+	// Bucket.retention_policy in the leader's map.
+	RetentionPolicy *RetentionPolicy `protobuf:"bytes,60,opt,name=retention_policy,json=retentionPolicy,proto3" json:"retention_policy,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Commit
@@ -109,6 +111,8 @@ type Command struct {
 	//	*Command_RenewUpload
 	//	*Command_AbortUpload
 	//	*Command_SetTags
+	//	*Command_Undelete
+	//	*Command_DeleteVersion
 	//	*Command_ExtendRead
 	//	*Command_AbortAttempts
 	//	*Command_ReplaceFragments
@@ -212,6 +216,13 @@ func (x *Command) GetPlacementEpoch() uint64 {
 	return 0
 }
 
+func (x *Command) GetRetentionPolicy() *RetentionPolicy {
+	if x != nil {
+		return x.RetentionPolicy
+	}
+	return nil
+}
+
 func (x *Command) GetOperation() isCommand_Operation {
 	if x != nil {
 		return x.Operation
@@ -295,6 +306,24 @@ func (x *Command) GetSetTags() *SetTags {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_SetTags); ok {
 			return x.SetTags
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetUndelete() *Undelete {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_Undelete); ok {
+			return x.Undelete
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDeleteVersion() *DeleteVersion {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_DeleteVersion); ok {
+			return x.DeleteVersion
 		}
 	}
 	return nil
@@ -449,6 +478,14 @@ type Command_SetTags struct {
 	SetTags *SetTags `protobuf:"bytes,18,opt,name=set_tags,json=setTags,proto3,oneof"`
 }
 
+type Command_Undelete struct {
+	Undelete *Undelete `protobuf:"bytes,25,opt,name=undelete,proto3,oneof"`
+}
+
+type Command_DeleteVersion struct {
+	DeleteVersion *DeleteVersion `protobuf:"bytes,26,opt,name=delete_version,json=deleteVersion,proto3,oneof"`
+}
+
 type Command_ExtendRead struct {
 	// Needs a read grant.
 	ExtendRead *ExtendRead `protobuf:"bytes,19,opt,name=extend_read,json=extendRead,proto3,oneof"`
@@ -517,6 +554,10 @@ func (*Command_RenewUpload) isCommand_Operation() {}
 func (*Command_AbortUpload) isCommand_Operation() {}
 
 func (*Command_SetTags) isCommand_Operation() {}
+
+func (*Command_Undelete) isCommand_Operation() {}
+
+func (*Command_DeleteVersion) isCommand_Operation() {}
 
 func (*Command_ExtendRead) isCommand_Operation() {}
 
@@ -1132,8 +1173,10 @@ type SetTags struct {
 	TagsRevision uint64 `protobuf:"varint,3,opt,name=tags_revision,json=tagsRevision,proto3" json:"tags_revision,omitempty"`
 	// From Revision2, the command then sets Object.is_immutable instead, whatever the tags_revision.
 	MakesImmutable bool `protobuf:"varint,4,opt,name=makes_immutable,json=makesImmutable,proto3" json:"makes_immutable,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From Revision2, selects the version as in LookupRequest.
+	VersionId     uint64 `protobuf:"varint,5,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetTags) Reset() {
@@ -1192,6 +1235,13 @@ func (x *SetTags) GetMakesImmutable() bool {
 		return x.MakesImmutable
 	}
 	return false
+}
+
+func (x *SetTags) GetVersionId() uint64 {
+	if x != nil {
+		return x.VersionId
+	}
+	return 0
 }
 
 // ExtendRead restarts the read lease of a version that is not queued for deletion, and
@@ -1444,11 +1494,14 @@ func (x *SealBucket) GetIsProbe() bool {
 	return false
 }
 
-// SyncBucket delivers its command's bucket_stamp and does nothing else. Needs Revision1.
+// SyncBucket delivers its command's bucket_stamp and retention_policy, and does nothing else. Needs Revision1.
+// From Revision2, a client that has changed the policy proposes it too.
 type SyncBucket struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The leader answers STALE_MAP while the policy in its map has a lower epoch.
+	MinPolicyEpoch uint64 `protobuf:"varint,1,opt,name=min_policy_epoch,json=minPolicyEpoch,proto3" json:"min_policy_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SyncBucket) Reset() {
@@ -1479,6 +1532,13 @@ func (x *SyncBucket) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SyncBucket.ProtoReflect.Descriptor instead.
 func (*SyncBucket) Descriptor() ([]byte, []int) {
 	return file_shard_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SyncBucket) GetMinPolicyEpoch() uint64 {
+	if x != nil {
+		return x.MinPolicyEpoch
+	}
+	return 0
 }
 
 type UnsealBucket struct {
@@ -1977,7 +2037,9 @@ type LookupRequest struct {
 	ForcesProvisional bool `protobuf:"varint,13,opt,name=forces_provisional,json=forcesProvisional,proto3" json:"forces_provisional,omitempty"`
 	// If set, READ_STEP_OPEN fails with PRECONDITION_FAILED instead of moving a download to other content.
 	// The client then repeats the lookup without it, so a request that it has abandoned reopens nothing.
-	DefersReopen  bool `protobuf:"varint,20,opt,name=defers_reopen,json=defersReopen,proto3" json:"defers_reopen,omitempty"`
+	DefersReopen bool `protobuf:"varint,20,opt,name=defers_reopen,json=defersReopen,proto3" json:"defers_reopen,omitempty"`
+	// If set, selects a current or retained version, or a delete marker. Needs Revision2.
+	VersionId     uint64 `protobuf:"varint,25,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2103,6 +2165,13 @@ func (x *LookupRequest) GetDefersReopen() bool {
 	return false
 }
 
+func (x *LookupRequest) GetVersionId() uint64 {
+	if x != nil {
+		return x.VersionId
+	}
+	return 0
+}
+
 // LookupResponse grants a read lease, counted from when the request was sent.
 // An absent key is a NOT_FOUND error.
 type LookupResponse struct {
@@ -2195,7 +2264,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\"\x8a\f\n" +
+	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\x0fretention.proto\x1a\trpc.proto\"\xc1\r\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -2204,7 +2273,8 @@ const file_shard_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\rR\brevision\x127\n" +
 	"\fbucket_stamp\x18\x06 \x01(\v2\x14.cpstore.BucketStampR\vbucketStamp\x120\n" +
 	"\x14is_clock_unconfirmed\x18\a \x01(\bR\x12isClockUnconfirmed\x12'\n" +
-	"\x0fplacement_epoch\x18\t \x01(\x04R\x0eplacementEpoch\x12)\n" +
+	"\x0fplacement_epoch\x18\t \x01(\x04R\x0eplacementEpoch\x12C\n" +
+	"\x10retention_policy\x18< \x01(\v2\x18.cpstore.RetentionPolicyR\x0fretentionPolicy\x12)\n" +
 	"\x06commit\x18\n" +
 	" \x01(\v2\x0f.cpstore.CommitH\x00R\x06commit\x12)\n" +
 	"\x06delete\x18\v \x01(\v2\x0f.cpstore.DeleteH\x00R\x06delete\x12<\n" +
@@ -2215,7 +2285,9 @@ const file_shard_proto_rawDesc = "" +
 	"finishPart\x129\n" +
 	"\frenew_upload\x18\x10 \x01(\v2\x14.cpstore.RenewUploadH\x00R\vrenewUpload\x129\n" +
 	"\fabort_upload\x18\x11 \x01(\v2\x14.cpstore.AbortUploadH\x00R\vabortUpload\x12-\n" +
-	"\bset_tags\x18\x12 \x01(\v2\x10.cpstore.SetTagsH\x00R\asetTags\x126\n" +
+	"\bset_tags\x18\x12 \x01(\v2\x10.cpstore.SetTagsH\x00R\asetTags\x12/\n" +
+	"\bundelete\x18\x19 \x01(\v2\x11.cpstore.UndeleteH\x00R\bundelete\x12?\n" +
+	"\x0edelete_version\x18\x1a \x01(\v2\x16.cpstore.DeleteVersionH\x00R\rdeleteVersion\x126\n" +
 	"\vextend_read\x18\x13 \x01(\v2\x13.cpstore.ExtendReadH\x00R\n" +
 	"extendRead\x12?\n" +
 	"\x0eabort_attempts\x18\x1e \x01(\v2\x16.cpstore.AbortAttemptsH\x00R\rabortAttempts\x12H\n" +
@@ -2270,12 +2342,14 @@ const file_shard_proto_rawDesc = "" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12\x17\n" +
 	"\apart_id\x18\x02 \x01(\fR\x06partId\"*\n" +
 	"\vAbortUpload\x12\x1b\n" +
-	"\tupload_id\x18\x01 \x01(\fR\buploadId\"\x85\x01\n" +
+	"\tupload_id\x18\x01 \x01(\fR\buploadId\"\xa4\x01\n" +
 	"\aSetTags\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04tags\x18\x02 \x01(\fR\x04tags\x12#\n" +
 	"\rtags_revision\x18\x03 \x01(\x04R\ftagsRevision\x12'\n" +
-	"\x0fmakes_immutable\x18\x04 \x01(\bR\x0emakesImmutable\"\x80\x01\n" +
+	"\x0fmakes_immutable\x18\x04 \x01(\bR\x0emakesImmutable\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x05 \x01(\x04R\tversionId\"\x80\x01\n" +
 	"\n" +
 	"ExtendRead\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
@@ -2298,9 +2372,10 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x19\n" +
-	"\bis_probe\x18\x02 \x01(\bR\aisProbe\"\f\n" +
+	"\bis_probe\x18\x02 \x01(\bR\aisProbe\"6\n" +
 	"\n" +
-	"SyncBucket\".\n" +
+	"SyncBucket\x12(\n" +
+	"\x10min_policy_epoch\x18\x01 \x01(\x04R\x0eminPolicyEpoch\".\n" +
 	"\fUnsealBucket\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2334,7 +2409,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vAuditedDisk\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1d\n" +
 	"\n" +
-	"open_count\x18\x02 \x01(\x04R\topenCount\"\xcf\x03\n" +
+	"open_count\x18\x02 \x01(\x04R\topenCount\"\xee\x03\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -2349,7 +2424,9 @@ const file_shard_proto_rawDesc = "" +
 	"\x0eleader_node_id\x18\v \x01(\rR\fleaderNodeId\x12/\n" +
 	"\x13accepts_provisional\x18\f \x01(\bR\x12acceptsProvisional\x12-\n" +
 	"\x12forces_provisional\x18\r \x01(\bR\x11forcesProvisional\x12#\n" +
-	"\rdefers_reopen\x18\x14 \x01(\bR\fdefersReopenJ\x04\b\b\x10\t\"\xfb\x01\n" +
+	"\rdefers_reopen\x18\x14 \x01(\bR\fdefersReopen\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x19 \x01(\x04R\tversionIdJ\x04\b\b\x10\t\"\xfb\x01\n" +
 	"\x0eLookupResponse\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12\x1f\n" +
@@ -2408,65 +2485,71 @@ var file_shard_proto_goTypes = []any{
 	(*AuditedDisk)(nil),        // 25: cpstore.AuditedDisk
 	(*LookupRequest)(nil),      // 26: cpstore.LookupRequest
 	(*LookupResponse)(nil),     // 27: cpstore.LookupResponse
-	(*Error)(nil),              // 28: cpstore.Error
-	(*Outcome)(nil),            // 29: cpstore.Outcome
-	(*Write)(nil),              // 30: cpstore.Write
-	(*Condition)(nil),          // 31: cpstore.Condition
-	(*Object)(nil),             // 32: cpstore.Object
-	(*Stripe)(nil),             // 33: cpstore.Stripe
-	(*Part)(nil),               // 34: cpstore.Part
-	(*Upload)(nil),             // 35: cpstore.Upload
-	(*LookupRoute)(nil),        // 36: cpstore.LookupRoute
+	(*RetentionPolicy)(nil),    // 28: cpstore.RetentionPolicy
+	(*Undelete)(nil),           // 29: cpstore.Undelete
+	(*DeleteVersion)(nil),      // 30: cpstore.DeleteVersion
+	(*Error)(nil),              // 31: cpstore.Error
+	(*Outcome)(nil),            // 32: cpstore.Outcome
+	(*Write)(nil),              // 33: cpstore.Write
+	(*Condition)(nil),          // 34: cpstore.Condition
+	(*Object)(nil),             // 35: cpstore.Object
+	(*Stripe)(nil),             // 36: cpstore.Stripe
+	(*Part)(nil),               // 37: cpstore.Part
+	(*Upload)(nil),             // 38: cpstore.Upload
+	(*LookupRoute)(nil),        // 39: cpstore.LookupRoute
 }
 var file_shard_proto_depIdxs = []int32{
 	2,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
-	4,  // 1: cpstore.Command.commit:type_name -> cpstore.Commit
-	5,  // 2: cpstore.Command.delete:type_name -> cpstore.Delete
-	6,  // 3: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
-	7,  // 4: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
-	8,  // 5: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
-	9,  // 6: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
-	10, // 7: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
-	11, // 8: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
-	12, // 9: cpstore.Command.set_tags:type_name -> cpstore.SetTags
-	13, // 10: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
-	14, // 11: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
-	15, // 12: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
-	16, // 13: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
-	18, // 14: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
-	19, // 15: cpstore.Command.tick:type_name -> cpstore.Tick
-	20, // 16: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
-	21, // 17: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
-	17, // 18: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
-	22, // 19: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
-	23, // 20: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
-	24, // 21: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
-	28, // 22: cpstore.CommandResult.error:type_name -> cpstore.Error
-	29, // 23: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	27, // 24: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
-	30, // 25: cpstore.Commit.write:type_name -> cpstore.Write
-	31, // 26: cpstore.Commit.condition:type_name -> cpstore.Condition
-	32, // 27: cpstore.Commit.object:type_name -> cpstore.Object
-	33, // 28: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	34, // 29: cpstore.Commit.parts:type_name -> cpstore.Part
-	30, // 30: cpstore.Delete.write:type_name -> cpstore.Write
-	31, // 31: cpstore.Delete.condition:type_name -> cpstore.Condition
-	30, // 32: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	35, // 33: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	33, // 34: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	34, // 35: cpstore.FinishPart.part:type_name -> cpstore.Part
-	33, // 36: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	25, // 37: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
-	0,  // 38: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
-	32, // 39: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	33, // 40: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	34, // 41: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	36, // 42: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	28, // 1: cpstore.Command.retention_policy:type_name -> cpstore.RetentionPolicy
+	4,  // 2: cpstore.Command.commit:type_name -> cpstore.Commit
+	5,  // 3: cpstore.Command.delete:type_name -> cpstore.Delete
+	6,  // 4: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
+	7,  // 5: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
+	8,  // 6: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
+	9,  // 7: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
+	10, // 8: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
+	11, // 9: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
+	12, // 10: cpstore.Command.set_tags:type_name -> cpstore.SetTags
+	29, // 11: cpstore.Command.undelete:type_name -> cpstore.Undelete
+	30, // 12: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
+	13, // 13: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
+	14, // 14: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
+	15, // 15: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
+	16, // 16: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
+	18, // 17: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
+	19, // 18: cpstore.Command.tick:type_name -> cpstore.Tick
+	20, // 19: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
+	21, // 20: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
+	17, // 21: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
+	22, // 22: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
+	23, // 23: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
+	24, // 24: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
+	31, // 25: cpstore.CommandResult.error:type_name -> cpstore.Error
+	32, // 26: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	27, // 27: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	33, // 28: cpstore.Commit.write:type_name -> cpstore.Write
+	34, // 29: cpstore.Commit.condition:type_name -> cpstore.Condition
+	35, // 30: cpstore.Commit.object:type_name -> cpstore.Object
+	36, // 31: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	37, // 32: cpstore.Commit.parts:type_name -> cpstore.Part
+	33, // 33: cpstore.Delete.write:type_name -> cpstore.Write
+	34, // 34: cpstore.Delete.condition:type_name -> cpstore.Condition
+	33, // 35: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	38, // 36: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	36, // 37: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	37, // 38: cpstore.FinishPart.part:type_name -> cpstore.Part
+	36, // 39: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	25, // 40: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	0,  // 41: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
+	35, // 42: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	36, // 43: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	37, // 44: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	39, // 45: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -2475,6 +2558,7 @@ func file_shard_proto_init() {
 		return
 	}
 	file_object_proto_init()
+	file_retention_proto_init()
 	file_rpc_proto_init()
 	file_shard_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Commit)(nil),
@@ -2486,6 +2570,8 @@ func file_shard_proto_init() {
 		(*Command_RenewUpload)(nil),
 		(*Command_AbortUpload)(nil),
 		(*Command_SetTags)(nil),
+		(*Command_Undelete)(nil),
+		(*Command_DeleteVersion)(nil),
 		(*Command_ExtendRead)(nil),
 		(*Command_AbortAttempts)(nil),
 		(*Command_ReplaceFragments)(nil),

@@ -33,6 +33,7 @@ func (m *Command) CloneVT() *Command {
 	r.BucketStamp = m.BucketStamp.CloneVT()
 	r.IsClockUnconfirmed = m.IsClockUnconfirmed
 	r.PlacementEpoch = m.PlacementEpoch
+	r.RetentionPolicy = m.RetentionPolicy.CloneVT()
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isCommand_Operation }).CloneVT()
 	}
@@ -125,6 +126,24 @@ func (m *Command_SetTags) CloneVT() isCommand_Operation {
 	}
 	r := new(Command_SetTags)
 	r.SetTags = m.SetTags.CloneVT()
+	return r
+}
+
+func (m *Command_Undelete) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_Undelete)(nil)
+	}
+	r := new(Command_Undelete)
+	r.Undelete = m.Undelete.CloneVT()
+	return r
+}
+
+func (m *Command_DeleteVersion) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_DeleteVersion)(nil)
+	}
+	r := new(Command_DeleteVersion)
+	r.DeleteVersion = m.DeleteVersion.CloneVT()
 	return r
 }
 
@@ -472,6 +491,7 @@ func (m *SetTags) CloneVT() *SetTags {
 	r.Version = m.Version
 	r.TagsRevision = m.TagsRevision
 	r.MakesImmutable = m.MakesImmutable
+	r.VersionId = m.VersionId
 	if rhs := m.Tags; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -589,6 +609,7 @@ func (m *SyncBucket) CloneVT() *SyncBucket {
 		return (*SyncBucket)(nil)
 	}
 	r := new(SyncBucket)
+	r.MinPolicyEpoch = m.MinPolicyEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -801,6 +822,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.AcceptsProvisional = m.AcceptsProvisional
 	r.ForcesProvisional = m.ForcesProvisional
 	r.DefersReopen = m.DefersReopen
+	r.VersionId = m.VersionId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -890,6 +912,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.PlacementEpoch != that.PlacementEpoch {
+		return false
+	}
+	if !this.RetentionPolicy.EqualVT(that.RetentionPolicy) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1144,6 +1169,56 @@ func (this *Command_ExtendRead) EqualVT(thatIface isCommand_Operation) bool {
 		}
 		if q == nil {
 			q = &ExtendRead{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_Undelete) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_Undelete)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Undelete, that.Undelete; p != q {
+		if p == nil {
+			p = &Undelete{}
+		}
+		if q == nil {
+			q = &Undelete{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_DeleteVersion) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_DeleteVersion)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.DeleteVersion, that.DeleteVersion; p != q {
+		if p == nil {
+			p = &DeleteVersion{}
+		}
+		if q == nil {
+			q = &DeleteVersion{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1697,6 +1772,9 @@ func (this *SetTags) EqualVT(that *SetTags) bool {
 	if this.MakesImmutable != that.MakesImmutable {
 		return false
 	}
+	if this.VersionId != that.VersionId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1829,6 +1907,9 @@ func (this *SyncBucket) EqualVT(that *SyncBucket) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.MinPolicyEpoch != that.MinPolicyEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2133,6 +2214,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 	if this.DefersReopen != that.DefersReopen {
 		return false
 	}
+	if this.VersionId != that.VersionId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2243,6 +2327,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.RetentionPolicy != nil {
+		size, err := m.RetentionPolicy.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.PlacementEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlacementEpoch))
@@ -2499,6 +2595,48 @@ func (m *Command_ExtendRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x9a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_Undelete) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_Undelete) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Undelete != nil {
+		size, err := m.Undelete.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_DeleteVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_DeleteVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.DeleteVersion != nil {
+		size, err := m.DeleteVersion.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd2
 	}
 	return len(dAtA) - i, nil
 }
@@ -3313,6 +3451,11 @@ func (m *SetTags) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VersionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionId))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.MakesImmutable {
 		i--
 		if m.MakesImmutable {
@@ -3615,6 +3758,11 @@ func (m *SyncBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinPolicyEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinPolicyEpoch))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -4130,6 +4278,13 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VersionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.DefersReopen {
 		i--
 		if m.DefersReopen {
@@ -4347,6 +4502,10 @@ func (m *Command) SizeVT() (n int) {
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.RetentionPolicy != nil {
+		l = m.RetentionPolicy.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4467,6 +4626,30 @@ func (m *Command_ExtendRead) SizeVT() (n int) {
 	_ = l
 	if m.ExtendRead != nil {
 		l = m.ExtendRead.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_Undelete) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Undelete != nil {
+		l = m.Undelete.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_DeleteVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.DeleteVersion != nil {
+		l = m.DeleteVersion.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4825,6 +5008,9 @@ func (m *SetTags) SizeVT() (n int) {
 	if m.MakesImmutable {
 		n += 2
 	}
+	if m.VersionId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VersionId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4924,6 +5110,9 @@ func (m *SyncBucket) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.MinPolicyEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinPolicyEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5147,6 +5336,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 	}
 	if m.DefersReopen {
 		n += 3
+	}
+	if m.VersionId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VersionId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5812,6 +6004,88 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Command_ExtendRead{ExtendRead: v}
 			}
 			iNdEx = postIndex
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Undelete", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_Undelete); ok {
+				if err := oneof.Undelete.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Undelete{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_Undelete{Undelete: v}
+			}
+			iNdEx = postIndex
+		case 26:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeleteVersion", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_DeleteVersion); ok {
+				if err := oneof.DeleteVersion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &DeleteVersion{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_DeleteVersion{DeleteVersion: v}
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AbortAttempts", wireType)
@@ -6261,6 +6535,42 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &Command_RecordAudits{RecordAudits: v}
+			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionPolicy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RetentionPolicy == nil {
+				m.RetentionPolicy = &RetentionPolicy{}
+			}
+			if err := m.RetentionPolicy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -7781,6 +8091,25 @@ func (m *SetTags) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MakesImmutable = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionId", wireType)
+			}
+			m.VersionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VersionId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8425,6 +8754,25 @@ func (m *SyncBucket) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: SyncBucket: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinPolicyEpoch", wireType)
+			}
+			m.MinPolicyEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinPolicyEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9952,6 +10300,25 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DefersReopen = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionId", wireType)
+			}
+			m.VersionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VersionId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

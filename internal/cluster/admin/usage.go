@@ -10,10 +10,10 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-// BucketUsage counts the current versions in a bucket, without parity.
+// BucketUsage holds the counters of a named bucket.
 type BucketUsage struct {
-	Name                     string
-	ObjectCount, ObjectBytes uint64
+	Name string
+	*protocol.BucketUsage
 }
 
 // GetBucketUsage asks every shard for its counters of at most protocol.MaxListEntries buckets.
@@ -24,7 +24,7 @@ func GetBucketUsage(ctx context.Context, router *routing.Router, buckets []*prot
 	var usages []BucketUsage
 	var bucketIDs, allShardIDs []uint32
 	for _, bucket := range buckets {
-		usages = append(usages, BucketUsage{Name: bucket.Name})
+		usages = append(usages, BucketUsage{Name: bucket.Name, BucketUsage: &protocol.BucketUsage{}})
 		bucketIDs = append(bucketIDs, bucket.Id)
 	}
 	for shardID := range router.View().Settings().ShardCount {
@@ -39,14 +39,13 @@ func GetBucketUsage(ctx context.Context, router *routing.Router, buckets []*prot
 		if err != nil {
 			return nil, err
 		}
-		if (len(response.ObjectCounts) != len(usages)) || (len(response.ObjectBytes) != len(usages)) {
+		if len(response.Usages) != len(usages) {
 			return nil, fmt.Errorf("%s did not report the usage of exactly %d buckets", address, len(usages))
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		for index := range usages {
-			usages[index].ObjectCount += response.ObjectCounts[index]
-			usages[index].ObjectBytes += response.ObjectBytes[index]
+			usages[index].AddUsage(response.Usages[index])
 		}
 		return response.Redirects, nil
 	}

@@ -13,6 +13,7 @@ func (s *Shard) loadBuckets(r *reader) {
 	s.buckets = map[uint32]*row.Bucket{}
 	s.stats.sealStates = map[uint32]sealState{}
 	s.stats.undecidedSeals = map[uint32]sealState{}
+	s.stats.policyEpochs = map[uint32]uint64{}
 	for key, value := range r.scanPrefix(r.makeKey(tableBuckets)) {
 		bucketID, bucket := binary.BigEndian.Uint32(r.trimTable(key)), &row.Bucket{}
 		r.decodeRow(key, value, bucket)
@@ -20,6 +21,9 @@ func (s *Shard) loadBuckets(r *reader) {
 		s.stats.ObjectCount += bucket.ObjectCount
 		s.stats.ObjectBytes += bucket.ObjectBytes
 		s.stats.setSealState(bucketID, newSealState(bucket))
+		if bucket.RetentionPolicy != nil {
+			s.stats.policyEpochs[bucketID] = bucket.RetentionPolicy.Epoch
+		}
 	}
 }
 
@@ -32,12 +36,21 @@ func (s *Shard) GetHighestBucketID() (highestID uint32) {
 	return highestID
 }
 
-// ReadBucketRow returns a bucket's counters in this shard. The row is empty if the shard has none.
-func (s *Shard) ReadBucketRow(db *pebble.DB, bucketID uint32) (*row.Bucket, error) {
-	return runQueryOn(s, reader{keyspace: s.keyPrefix, source: db}, func(r *reader) (*row.Bucket, error) {
-		bucket := &row.Bucket{}
-		r.getRow(r.makeKey(tableBuckets).addUint32(bucketID), bucket)
-		return bucket, nil
+// ReadUsage returns this shard's counters of each bucket with an ID from firstID to lastID that has a row.
+func (s *Shard) ReadUsage(db *pebble.DB, firstID, lastID uint32) (map[uint32]*protocol.BucketUsage, error) {
+	return runQuery(s, db, func(r *reader) (map[uint32]*protocol.BucketUsage, error) {
+		usages := map[uint32]*protocol.BucketUsage{}
+		end := r.makeKey(tableBuckets).addUint32(lastID).computeEnd()
+		for key, value := range r.scanRange(r.makeKey(tableBuckets).addUint32(firstID), end) {
+			bucket := &row.Bucket{}
+			r.decodeRow(key, value, bucket)
+			usages[binary.BigEndian.Uint32(r.trimTable(key))] = &protocol.BucketUsage{
+				ObjectCount: bucket.ObjectCount, ObjectBytes: bucket.ObjectBytes,
+				RetainedCount: bucket.RetainedCount, RetainedBytes: bucket.RetainedBytes,
+				DeleteMarkerCount: bucket.DeleteMarkerCount,
+			}
+		}
+		return usages, nil
 	})
 }
 

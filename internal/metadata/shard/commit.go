@@ -52,8 +52,12 @@ func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
 			// The content is the same, and a client of v0.2.0 sends no CRC.
 			commit.Object.Crc64 = cmp.Or(commit.Object.Crc64, previous.Object.Crc64)
 		}
+		if t.getRevision() >= protocol.Revision2 {
+			commit.Object.IsDeleteMarker = false
+			t.extendHistory(previous, commit.Object)
+		}
 		t.replaceVersion(previous, t.acceptContent(commit, completion))
-		t.recordOutcome(write, fingerprint, t.addReceipt(t.newCommittedOutcome(previous), commit))
+		t.recordOutcome(write, fingerprint, t.addReceipt(t.newCommittedOutcome(previous, commit.Object), commit))
 	}
 	return nil
 }
@@ -108,27 +112,23 @@ func (t *transaction) releaseStagedContent(commit *protocol.Commit) {
 }
 
 func (t *transaction) applyDelete(deletion *protocol.Delete) *protocol.Error {
-	write := t.locateWrite(t.command.BucketId, t.command.Key, deletion.Write)
-	fingerprint := computeFingerprint(nil, deletion.Condition)
-	if isDecided, err := t.replayOutcome(write, fingerprint); isDecided || err != nil {
-		return err
-	}
-	if err := t.checkBucket(); err != nil {
-		return err
-	}
-	previous := t.getVersion(t.command.BucketId, t.command.Key)
-	if !deletion.Condition.IsMet(previous.GetObject()) {
-		t.recordOutcome(write, fingerprint, newFailedOutcome(previous))
-		return nil
-	}
-	if previous != nil {
-		t.replaceVersion(previous, nil)
-		if t.command.IsWriteOnce {
-			t.saveTombstone(previous.Object)
+	return t.decideWrite(computeFingerprint(nil, deletion.Condition), func(previous *row.Version) *protocol.Outcome {
+		if !deletion.Condition.IsMet(previous.GetObject()) {
+			return newFailedOutcome(previous)
 		}
+		marker := t.addDeleteMarker(previous)
+		if previous != nil {
+			t.removeCurrent(previous)
+		}
+		return t.newCommittedOutcome(previous, marker)
+	})
+}
+
+func (t *transaction) removeCurrent(current *row.Version) {
+	t.replaceVersion(current, nil)
+	if t.command.IsWriteOnce {
+		t.saveTombstone(current.Object)
 	}
-	t.recordOutcome(write, fingerprint, t.newCommittedOutcome(previous))
-	return nil
 }
 
 // replaceVersion changes the command's key from previous to next. Either may be nil.
@@ -143,7 +143,7 @@ func (t *transaction) replaceVersion(previous, next *row.Version) {
 		})
 	}
 	if previous != nil {
-		t.retireVersion(previous)
+		t.retireVersion(t.command.BucketId, t.command.Key, previous)
 	}
 	t.updateCounters(previous.GetObject(), next.GetObject())
 }
@@ -152,30 +152,47 @@ func newFailedOutcome(previous *row.Version) *protocol.Outcome {
 	return &protocol.Outcome{Kind: protocol.OutcomeKind_OUTCOME_KIND_PRECONDITION_FAILED, PreviousVersion: previous.GetObject().GetVersion()}
 }
 
-func (t *transaction) newCommittedOutcome(previous *row.Version) *protocol.Outcome {
-	return &protocol.Outcome{
+// newCommittedOutcome describes a write that has added or removed subject, which may be nil.
+func (t *transaction) newCommittedOutcome(previous *row.Version, subject *protocol.Object) *protocol.Outcome {
+	outcome := &protocol.Outcome{
 		Kind:            protocol.OutcomeKind_OUTCOME_KIND_COMMITTED,
 		Version:         t.index,
 		PreviousVersion: previous.GetObject().GetVersion(),
 		ModifiedUnixMs:  t.command.LeaderUnixMs,
 	}
+	if t.getRevision() >= protocol.Revision2 {
+		outcome.VersionId = subject.GetVersionId()
+		outcome.IsDeleteMarker = subject.GetIsDeleteMarker()
+	}
+	return outcome
 }
 
 func (t *transaction) applySetTags(request *protocol.SetTags) *protocol.Error {
+	if t.getRevision() < protocol.Revision2 {
+		request.VersionId = 0
+	}
 	version := t.getVersion(t.command.BucketId, t.command.Key)
+	saveVersion := func() { t.setRow(t.makeVersionKey(t.command.BucketId, t.command.Key), version) }
+	if (request.VersionId != 0) && !hasVersionID(version, request.VersionId) {
+		retained := t.findRetained(t.command.BucketId, t.command.Key, request.VersionId)
+		version = retained.GetVersion()
+		saveVersion = func() {
+			t.setRow(t.makeRetainedKey(t.command.BucketId, t.command.Key, getSequence(version)), retained)
+		}
+	}
 	if version == nil {
 		return cmp.Or(t.checkBucket(), newAbsentKeyError(t.command.Key))
 	}
 	if version.Object.Version == request.Version {
 		if request.MakesImmutable && (t.getRevision() >= protocol.Revision2) {
 			version.Object.IsImmutable = true
-			t.setRow(t.makeVersionKey(t.command.BucketId, t.command.Key), version)
+			saveVersion()
 			return nil
 		}
 		if version.TagsRevision == request.TagsRevision {
 			version.Object.Tags = request.Tags
 			version.TagsRevision++
-			t.setRow(t.makeVersionKey(t.command.BucketId, t.command.Key), version)
+			saveVersion()
 		}
 		if bytes.Equal(version.Object.Tags, request.Tags) {
 			return nil

@@ -38,12 +38,17 @@ func (t *transaction) queueGarbage(id uint64, garbage *row.Garbage) {
 	t.setRow(t.makeGarbageKey(t.computeCurrentSlot(), id), garbage)
 }
 
-func (t *transaction) makeScope() []byte {
-	return make(rowKey, 0, 12).addScope(t.command.BucketId, t.command.Key)
+func makeScope(bucketID uint32, key string) []byte {
+	return make(rowKey, 0, 12).addScope(bucketID, key)
 }
 
-func (t *transaction) retireVersion(version *row.Version) {
-	t.queueGarbage(version.Object.Version, &row.Garbage{Version: version, Scope: t.makeScope()})
+// retireVersion passes the reference of a removed row to a garbage row.
+func (t *transaction) retireVersion(bucketID uint32, key string, version *row.Version) {
+	if version.IsShared && t.getRow(t.makeGarbageKey(t.computeCurrentSlot(), version.Object.Version), nil) {
+		// The new row overwrites that one.
+		t.releaseReference(version)
+	}
+	t.queueGarbage(version.Object.Version, &row.Garbage{Version: version, Scope: makeScope(bucketID, key)})
 }
 
 func (t *transaction) applyExtendRead(extend *protocol.ExtendRead) *protocol.Error {
@@ -55,10 +60,8 @@ func (t *transaction) applyExtendRead(extend *protocol.ExtendRead) *protocol.Err
 		if version = t.takeRetiredVersion(extend.Version); version == nil {
 			return protocol.Errorf(protocol.Code_READ_LEASE_EXPIRED, "version %d of key %q is no longer retained", extend.Version, t.command.Key)
 		}
-		if version.Stripe != nil {
-			version.Stripe = t.getAttempt(version.Stripe.AttemptId).GetStripe()
-		}
-		t.retireVersion(version)
+		t.refreshStripe(version)
+		t.retireVersion(t.command.BucketId, t.command.Key, version)
 	}
 	t.result.Lookup = t.readRange(version, extend.Offset, extend.Length)
 	return nil
@@ -69,7 +72,7 @@ func (t *transaction) takeRetiredVersion(versionNumber uint64) *row.Version {
 	widthMs, firstSlot := t.computeSlotWidthMs(), t.subtractFromShardTime(t.computeGarbageDelayMs())
 	for slot := t.computeCurrentSlot(); slot >= firstSlot; slot -= widthMs {
 		key, garbage := t.makeGarbageKey(slot, versionNumber), &row.Garbage{}
-		if t.getRow(key, garbage) && bytes.Equal(garbage.Scope, t.makeScope()) {
+		if t.getRow(key, garbage) && bytes.Equal(garbage.Scope, makeScope(t.command.BucketId, t.command.Key)) {
 			t.deleteRow(key)
 			return garbage.Version
 		}
@@ -87,13 +90,15 @@ func (t *transaction) collectGarbage() {
 		garbage := &row.Garbage{}
 		t.decodeRow(position, value, garbage)
 		slot, id := binary.BigEndian.Uint64(position), binary.BigEndian.Uint64(position[8:])
+		isLastReference := t.releaseReference(garbage.Version)
 		switch stripe := garbage.Version.GetStripe(); {
+		case !isLastReference:
 		case garbage.Version == nil:
 			t.queueRetiredCopyDeletion(garbage.AttemptId, id)
 		case garbage.Version.ContentId != 0:
 			t.queueRelease(garbage.Version.ContentId, nil)
 		case stripe == nil:
-		case slot < t.state.StaleGarbageMs || len(stripe.Replacements) > 0:
+		case slot < t.state.StaleGarbageMs || len(stripe.Replacements) > 0 || garbage.Version.IsShared:
 			*budget -= t.queueAttemptDeletion(t.getAttempt(stripe.AttemptId))
 		default:
 			// Repair never touched the stripe, so its attempt row need not be read.

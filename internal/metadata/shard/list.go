@@ -19,7 +19,7 @@ type ObjectIterator struct {
 }
 
 // NewObjectIterator returns an iterator over the keys that begin with prefix.
-func (s *Shard) NewObjectIterator(db *pebble.DB, bucketID uint32, prefix string) (*ObjectIterator, error) {
+func (s *Shard) NewObjectIterator(db pebble.Reader, bucketID uint32, prefix string) (*ObjectIterator, error) {
 	i := &ObjectIterator{reader: reader{keyspace: s.keyPrefix, source: db}, bucket: s.keyPrefix.makeVersionKey(bucketID, "")}
 	if _, err := s.checkQueriedBucket(bucketID); err != nil {
 		return nil, err
@@ -46,11 +46,26 @@ func (i *ObjectIterator) Key() []byte { return i.iterator.Key()[len(i.bucket):] 
 // Object returns the current version, without attributes and tags.
 func (i *ObjectIterator) Object() *protocol.Object {
 	version := &row.Version{Object: &protocol.Object{}}
-	value, err := i.iterator.ValueAndErr()
-	i.recordError(err)
-	i.decodeRow(i.iterator.Key(), value, version)
-	version.Object.Attributes, version.Object.Tags = nil, nil
-	return version.Object
+	i.decodeValue(i.iterator, version)
+	return removeMetadata(version.Object)
+}
+
+// Entry returns the current key with its Object.
+func (i *ObjectIterator) Entry() *protocol.ListEntry {
+	return &protocol.ListEntry{Key: string(i.Key()), Object: i.Object()}
+}
+
+func (r *reader) decodeValue(iterator *listingIterator, decoded message) {
+	value, err := iterator.ValueAndErr()
+	r.recordError(err)
+	r.decodeRow(iterator.Key(), value, decoded)
+}
+
+// removeMetadata clears the fields that listings omit, and returns object.
+func removeMetadata(object *protocol.Object) *protocol.Object {
+	object.Attributes = nil
+	object.Tags = nil
+	return object
 }
 
 // Close releases the iterator and returns its first error.

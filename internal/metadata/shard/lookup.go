@@ -9,7 +9,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// Lookup returns the current version of a key with the stripes that overlap the
+// Lookup returns the selected version of a key with the stripes that overlap the
 // requested range; a range beyond the end has none. It ignores wait_ms and after_version.
 func (s *Shard) Lookup(db *pebble.DB, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 	// Most lookups read one row, and need no snapshot.
@@ -32,7 +32,10 @@ func (s *Shard) LookupCached(request *protocol.LookupRequest) (*protocol.LookupR
 
 // lookUpKey returns nil, nil if the response needs several rows and r is not a snapshot.
 func (s *Shard) lookUpKey(r *reader, request *protocol.LookupRequest, isSnapshot bool) (*protocol.LookupResponse, error) {
-	version := r.getVersion(request.BucketId, request.Key)
+	if (request.VersionId != 0) && !isSnapshot {
+		return nil, nil
+	}
+	version := r.findVersion(request.BucketId, request.Key, request.VersionId)
 	switch {
 	case r.err != nil:
 		return nil, r.err

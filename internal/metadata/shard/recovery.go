@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -21,7 +22,8 @@ func (s *Shard) PurgeDeletedObjects(db *pebble.DB, buckets []*protocol.Bucket) e
 		if bucket.IsDeleted || !isDeletionUnknown {
 			continue
 		}
-		for firstKey := ""; s.buckets[bucket.Id].GetObjectCount() > 0; {
+		counters := s.buckets[bucket.Id]
+		for firstKey := ""; counters.GetObjectCount()+countRetainedRows(counters) > 0; {
 			var err error
 			firstKey, err = s.purgeObjectBatch(db, bucket.Id, firstKey)
 			if err != nil {
@@ -34,6 +36,7 @@ func (s *Shard) PurgeDeletedObjects(db *pebble.DB, buckets []*protocol.Bucket) e
 }
 
 // purgeObjectBatch deletes the bucket's first objects from firstKey on, and returns the last of their keys.
+// It deletes as many retained versions.
 func (s *Shard) purgeObjectBatch(db *pebble.DB, bucketID uint32, firstKey string) (lastKey string, err error) {
 	batch := db.NewIndexedBatch()
 	defer batch.Close()
@@ -49,14 +52,16 @@ func (s *Shard) purgeObjectBatch(db *pebble.DB, bucketID uint32, firstKey string
 		}
 	}
 	for _, key := range keys {
+		lastKey = key
 		t.command.Key = key
 		t.replaceVersion(t.getVersion(bucketID, key), nil)
 	}
+	expiredCount := t.expireBucketVersions(bucketID, math.MaxUint64, purgeBatchSize)
 	if t.err != nil {
 		return "", t.err
 	}
-	if len(keys) == 0 {
-		return "", fmt.Errorf("object_count is %d, but no object is left", s.buckets[bucketID].ObjectCount)
+	if len(keys)+expiredCount == 0 {
+		return "", fmt.Errorf("the bucket's row is %v, but no version is left", s.buckets[bucketID])
 	}
-	return keys[len(keys)-1], batch.Commit(pebble.NoSync)
+	return lastKey, batch.Commit(pebble.NoSync)
 }

@@ -56,40 +56,68 @@ func (s *Shard) FindStripe(db *pebble.DB, attemptID protocol.AttemptID) (*protoc
 	return runQuery(s, db, func(r *reader) (*protocol.Stripe, error) { return r.findOwner(attemptID[:]).GetStripe(), nil })
 }
 
-// ObjectRecord is a current version with all its stripes.
+// ObjectRecord is a current or a retained version with all its stripes.
 type ObjectRecord struct {
 	BucketID uint32
 	Key      string
 	Version  uint64
-	Stripes  []*protocol.Stripe
+	// RetainedVersionID is 0 for a current version.
+	RetainedVersionID uint64
+	Stripes           []*protocol.Stripe
 }
 
 // ScanObjects reads whole objects of all buckets from one snapshot, starting at
 // cursor (nil at first), until their number plus that of their stripes reaches
 // limit. The next cursor is nil at the end.
-func (s *Shard) ScanObjects(db *pebble.DB, cursor []byte, limit int) (records []ObjectRecord, nextCursor []byte, err error) {
+func (s *Shard) ScanObjects(db *pebble.DB, cursor []byte, limit int) ([]ObjectRecord, []byte, error) {
+	return s.scanVersions(db, tableVersions, cursor, limit)
+}
+
+// ScanRetainedVersions is ScanObjects for the retained versions. Delete markers only count towards limit.
+func (s *Shard) ScanRetainedVersions(db *pebble.DB, cursor []byte, limit int) ([]ObjectRecord, []byte, error) {
+	return s.scanVersions(db, tableRetained, cursor, limit)
+}
+
+func (s *Shard) scanVersions(
+	db *pebble.DB, table table, cursor []byte, limit int,
+) (records []ObjectRecord, nextCursor []byte, err error) {
 	nextCursor, err = runSnapshotQuery(s, db, func(r *reader) ([]byte, error) {
-		for key, value := range r.scanRange(r.makeKey(tableVersions).addBytes(cursor), r.makeKey(tableVersions).computeEnd()) {
-			position, version := r.trimTable(key), &row.Version{}
+		for key, value := range r.scanRange(r.makeKey(table).addBytes(cursor), r.makeKey(table).computeEnd()) {
 			if limit <= 0 {
-				return slices.Clone(position), nil
+				return slices.Clone(r.trimTable(key)), nil
 			}
-			if !r.decodeRow(key, value, version) {
-				break
+			record, isVersion := r.decodeObjectRecord(key, value)
+			if isVersion {
+				records = append(records, record)
 			}
-			record := ObjectRecord{BucketID: binary.BigEndian.Uint32(position), Key: string(position[4:]), Version: version.Object.Version}
-			for offset := uint64(0); ; {
-				stripes := r.readRange(version, offset, version.Object.Size).Stripes
-				if len(stripes) == 0 {
-					break
-				}
-				record.Stripes = append(record.Stripes, stripes...)
-				offset = stripes[len(stripes)-1].Offset + uint64(stripes[len(stripes)-1].Size)
-			}
-			records = append(records, record)
 			limit -= 1 + len(record.Stripes)
 		}
 		return nil, nil
 	})
 	return records, nextCursor, err
+}
+
+// decodeObjectRecord accepts a row of tableVersions or tableRetained.
+func (r *reader) decodeObjectRecord(key, value []byte) (record ObjectRecord, isVersion bool) {
+	position := r.trimTable(key)
+	record.BucketID = binary.BigEndian.Uint32(position)
+	version := &row.Version{Object: &protocol.Object{}}
+	if r.getTable(key) == tableVersions {
+		r.decodeRow(key, value, version)
+		record.Key = string(position[4:])
+	} else {
+		r.decodeRow(key, value, &row.Retained{Version: version})
+		r.refreshStripe(version)
+		record.Key = string(decodeRetainedKey(position[4:]))
+		record.RetainedVersionID = version.Object.ResolveVersionID()
+	}
+	record.Version = version.Object.Version
+	for offset := uint64(0); ; {
+		stripes := r.readRange(version, offset, version.Object.Size).Stripes
+		if len(stripes) == 0 {
+			return record, !version.Object.IsDeleteMarker
+		}
+		record.Stripes = append(record.Stripes, stripes...)
+		offset = stripes[len(stripes)-1].Offset + uint64(stripes[len(stripes)-1].Size)
+	}
 }

@@ -162,6 +162,10 @@ func (t *transaction) applySealBucket(seal *protocol.SealBucket) *protocol.Error
 	case objectCount > 0:
 		return protocol.Errorf(protocol.Code_BUCKET_NOT_EMPTY,
 			"bucket is not empty: shard %d holds %d of its objects", t.id, objectCount)
+	case countRetainedRows(t.buckets[bucketID]) > 0:
+		return protocol.Errorf(protocol.Code_BUCKET_NOT_EMPTY,
+			"bucket is not empty: shard %d holds %d of its retained versions and delete markers; "+
+				"wait until they expire, or end the retention", t.id, countRetainedRows(t.buckets[bucketID]))
 	case seal.IsProbe:
 		return nil
 	}

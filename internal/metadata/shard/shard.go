@@ -65,6 +65,8 @@ type Stats struct {
 	// sealStates omits zero values, and undecidedSeals is its subset with isUndecided.
 	sealStates     map[uint32]sealState
 	undecidedSeals map[uint32]sealState
+	// policyEpochs holds the epoch of each stored retention policy, by bucket ID.
+	policyEpochs map[uint32]uint64
 }
 
 // Shard implements multiraft.StateMachine. Load, Apply and Publish must not run
@@ -84,7 +86,7 @@ type Shard struct {
 	// The remaining fields cache rows, and include entries that are not yet published.
 	state   *row.State
 	buckets map[uint32]*row.Bucket
-	// stats shares FencedDisks, DiskAudits and the seal states with published, so they are copied before a change.
+	// stats shares its maps with published, so they are copied before a change.
 	stats                  Stats
 	deleteQueues           map[uint32]DeleteQueue
 	hasDeleteQueuesChanged bool
@@ -184,6 +186,7 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 		t.raiseRevision()
 		t.command.LeaderUnixMs = min(max(t.command.LeaderUnixMs, 0), maxUnixMs)
 		t.applyBucketStamp()
+		t.applyRetentionPolicy()
 		t.result.Error = t.dispatchCommand()
 		t.releaseRefusedFragments()
 		t.flushDeletes()
@@ -213,6 +216,10 @@ func (t *transaction) dispatchCommand() *protocol.Error {
 		return t.applyCommit(operation.Commit)
 	case *protocol.Command_Delete:
 		return t.applyDelete(operation.Delete)
+	case *protocol.Command_Undelete:
+		return t.applyUndelete(operation.Undelete)
+	case *protocol.Command_DeleteVersion:
+		return t.applyDeleteVersion(operation.DeleteVersion)
 	case *protocol.Command_ResolveWrite:
 		return t.applyResolveWrite(operation.ResolveWrite)
 	case *protocol.Command_CreateUpload:

@@ -12,6 +12,8 @@ const (
 	MaxTickElapsedMs = 1000
 	// maxRowsPerQueue bounds the rows of each queue that one tick processes.
 	maxRowsPerQueue = 1024
+	// maxExpiriesPerTick is lower, because the expiry of a retained version writes four rows.
+	maxExpiriesPerTick = maxRowsPerQueue / 4
 	// maxTrimIntervalMs spaces a shard's range tombstones.
 	maxTrimIntervalMs = 60_000
 )
@@ -55,6 +57,7 @@ func (t *transaction) applyTick(tick *protocol.Tick) {
 	t.expireOutcomes()
 	t.expireTimers(queueStageTimers, tick.StageTimeoutMs)
 	t.expireTimers(queueMultipartTimers, tick.MultipartTimeoutMs)
+	t.expireVersions()
 	t.collectGarbage()
 	t.processReleases()
 	t.saveState()

@@ -95,7 +95,7 @@ func (i *listingIterator) finishMove(isValid bool) bool {
 }
 
 // newListingIterator returns an unpositioned iterator over the rows whose keys begin with prefix.
-func (s *Shard) newListingIterator(db *pebble.DB, prefix rowKey) (*listingIterator, error) {
+func (s *Shard) newListingIterator(db pebble.Reader, prefix rowKey) (*listingIterator, error) {
 	end := prefix.computeEnd()
 	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: end})
 	if err != nil {

@@ -61,6 +61,10 @@ func validateKeyOperation(command *protocol.Command) error {
 		return validateCommit(command, operation.Commit)
 	case *protocol.Command_Delete:
 		return cmp.Or(validateWrite(operation.Delete.GetWrite()), validateCondition(operation.Delete.GetCondition()))
+	case *protocol.Command_Undelete:
+		return validateVersionCommand(command, operation.Undelete.GetCondition())
+	case *protocol.Command_DeleteVersion:
+		return validateVersionCommand(command, operation.DeleteVersion.GetCondition())
 	case *protocol.Command_ResolveWrite:
 		return validateWrite(operation.ResolveWrite.GetWrite())
 	case *protocol.Command_CreateUpload:
@@ -81,6 +85,13 @@ func validateKeyOperation(command *protocol.Command) error {
 		return nil
 	}
 	return newInvalidError("command has no known operation")
+}
+
+func validateVersionCommand(command *protocol.Command, condition *protocol.Condition) error {
+	if command.Revision < protocol.Revision2 {
+		return newInvalidError("operations on retained versions need v0.3.0 on every metadata server")
+	}
+	return cmp.Or(validateWrite(command.GetWrite()), validateCondition(condition))
 }
 
 func validateLength(name string, length, limit int) error {

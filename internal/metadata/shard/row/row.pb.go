@@ -416,6 +416,14 @@ type Bucket struct {
 	// Uploads and versions with a lower index belong to a deleted bucket.
 	DeletionEpoch uint64 `protobuf:"varint,6,opt,name=deletion_epoch,json=deletionEpoch,proto3" json:"deletion_epoch,omitempty"`
 	DeletionIndex uint64 `protobuf:"varint,7,opt,name=deletion_index,json=deletionIndex,proto3" json:"deletion_index,omitempty"`
+	// The policy with the highest epoch that any entry has delivered.
+	RetentionPolicy *protocol.RetentionPolicy `protobuf:"bytes,10,opt,name=retention_policy,json=retentionPolicy,proto3" json:"retention_policy,omitempty"`
+	// Retained versions, without delete markers.
+	RetainedCount     uint64 `protobuf:"varint,11,opt,name=retained_count,json=retainedCount,proto3" json:"retained_count,omitempty"`
+	RetainedBytes     uint64 `protobuf:"varint,12,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
+	DeleteMarkerCount uint64 `protobuf:"varint,13,opt,name=delete_marker_count,json=deleteMarkerCount,proto3" json:"delete_marker_count,omitempty"`
+	// A lower bound of Retained.retired_ms among the bucket's rows.
+	MinRetiredMs  uint64 `protobuf:"varint,14,opt,name=min_retired_ms,json=minRetiredMs,proto3" json:"min_retired_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,15 +507,54 @@ func (x *Bucket) GetDeletionIndex() uint64 {
 	return 0
 }
 
+func (x *Bucket) GetRetentionPolicy() *protocol.RetentionPolicy {
+	if x != nil {
+		return x.RetentionPolicy
+	}
+	return nil
+}
+
+func (x *Bucket) GetRetainedCount() uint64 {
+	if x != nil {
+		return x.RetainedCount
+	}
+	return 0
+}
+
+func (x *Bucket) GetRetainedBytes() uint64 {
+	if x != nil {
+		return x.RetainedBytes
+	}
+	return 0
+}
+
+func (x *Bucket) GetDeleteMarkerCount() uint64 {
+	if x != nil {
+		return x.DeleteMarkerCount
+	}
+	return 0
+}
+
+func (x *Bucket) GetMinRetiredMs() uint64 {
+	if x != nil {
+		return x.MinRetiredMs
+	}
+	return 0
+}
+
 // Version holds at most one of inline_data, stripe and content_id.
 type Version struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Object     *protocol.Object       `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
 	InlineData []byte                 `protobuf:"bytes,2,opt,name=inline_data,json=inlineData,proto3" json:"inline_data,omitempty"`
 	// A copy of the attempt row's stripe.
-	Stripe        *protocol.Stripe `protobuf:"bytes,3,opt,name=stripe,proto3" json:"stripe,omitempty"`
-	ContentId     uint64           `protobuf:"varint,4,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
-	TagsRevision  uint64           `protobuf:"varint,5,opt,name=tags_revision,json=tagsRevision,proto3" json:"tags_revision,omitempty"`
+	Stripe       *protocol.Stripe `protobuf:"bytes,3,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	ContentId    uint64           `protobuf:"varint,4,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	TagsRevision uint64           `protobuf:"varint,5,opt,name=tags_revision,json=tagsRevision,proto3" json:"tags_revision,omitempty"`
+	// Orders the versions of a key. 0 stands for object.version.
+	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The version has been retained, so other rows may reference its stripe or content.
+	IsShared      bool `protobuf:"varint,7,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +624,128 @@ func (x *Version) GetTagsRevision() uint64 {
 	return 0
 }
 
+func (x *Version) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Version) GetIsShared() bool {
+	if x != nil {
+		return x.IsShared
+	}
+	return false
+}
+
+// Retained is a version that is no longer current, or a delete marker.
+type Retained struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its stripe has only attempt_id, since repair does not update the row.
+	Version *Version `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The shard time and the wall-clock time at which the row was added.
+	RetiredMs     uint64 `protobuf:"varint,2,opt,name=retired_ms,json=retiredMs,proto3" json:"retired_ms,omitempty"`
+	RetiredUnixMs int64  `protobuf:"varint,3,opt,name=retired_unix_ms,json=retiredUnixMs,proto3" json:"retired_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retained) Reset() {
+	*x = Retained{}
+	mi := &file_row_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retained) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retained) ProtoMessage() {}
+
+func (x *Retained) ProtoReflect() protoreflect.Message {
+	mi := &file_row_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retained.ProtoReflect.Descriptor instead.
+func (*Retained) Descriptor() ([]byte, []int) {
+	return file_row_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Retained) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *Retained) GetRetiredMs() uint64 {
+	if x != nil {
+		return x.RetiredMs
+	}
+	return 0
+}
+
+func (x *Retained) GetRetiredUnixMs() int64 {
+	if x != nil {
+		return x.RetiredUnixMs
+	}
+	return 0
+}
+
+// Number is the value of a row that holds one integer.
+type Number struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Value         uint64                 `protobuf:"varint,1,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Number) Reset() {
+	*x = Number{}
+	mi := &file_row_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Number) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Number) ProtoMessage() {}
+
+func (x *Number) ProtoReflect() protoreflect.Message {
+	mi := &file_row_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Number.ProtoReflect.Descriptor instead.
+func (*Number) Descriptor() ([]byte, []int) {
+	return file_row_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Number) GetValue() uint64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
 // Attempt is an accepted attempt. A repair attempt has only the fields from original_attempt_id on.
 type Attempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -595,7 +764,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_row_proto_msgTypes[6]
+	mi := &file_row_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +776,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[6]
+	mi := &file_row_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +789,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{6}
+	return file_row_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Attempt) GetStripe() *protocol.Stripe {
@@ -669,7 +838,7 @@ type IndexedFragment struct {
 
 func (x *IndexedFragment) Reset() {
 	*x = IndexedFragment{}
-	mi := &file_row_proto_msgTypes[7]
+	mi := &file_row_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +850,7 @@ func (x *IndexedFragment) String() string {
 func (*IndexedFragment) ProtoMessage() {}
 
 func (x *IndexedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[7]
+	mi := &file_row_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +863,7 @@ func (x *IndexedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexedFragment.ProtoReflect.Descriptor instead.
 func (*IndexedFragment) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{7}
+	return file_row_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IndexedFragment) GetDiskId() uint32 {
@@ -722,7 +891,7 @@ type DiskAudit struct {
 
 func (x *DiskAudit) Reset() {
 	*x = DiskAudit{}
-	mi := &file_row_proto_msgTypes[8]
+	mi := &file_row_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +903,7 @@ func (x *DiskAudit) String() string {
 func (*DiskAudit) ProtoMessage() {}
 
 func (x *DiskAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[8]
+	mi := &file_row_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +916,7 @@ func (x *DiskAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskAudit.ProtoReflect.Descriptor instead.
 func (*DiskAudit) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{8}
+	return file_row_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DiskAudit) GetOpenCount() uint64 {
@@ -776,7 +945,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_row_proto_msgTypes[9]
+	mi := &file_row_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +957,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[9]
+	mi := &file_row_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +970,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{9}
+	return file_row_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Copy) GetFragmentId() []byte {
@@ -838,7 +1007,7 @@ type Garbage struct {
 
 func (x *Garbage) Reset() {
 	*x = Garbage{}
-	mi := &file_row_proto_msgTypes[10]
+	mi := &file_row_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +1019,7 @@ func (x *Garbage) String() string {
 func (*Garbage) ProtoMessage() {}
 
 func (x *Garbage) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[10]
+	mi := &file_row_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +1032,7 @@ func (x *Garbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Garbage.ProtoReflect.Descriptor instead.
 func (*Garbage) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{10}
+	return file_row_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Garbage) GetVersion() *Version {
@@ -899,7 +1068,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_row_proto_msgTypes[11]
+	mi := &file_row_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1080,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[11]
+	mi := &file_row_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1093,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{11}
+	return file_row_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outcome) GetOutcome() *protocol.Outcome {
@@ -962,7 +1131,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_row_proto_msgTypes[12]
+	mi := &file_row_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1143,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[12]
+	mi := &file_row_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1156,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{12}
+	return file_row_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Upload) GetUpload() *protocol.Upload {
@@ -1032,7 +1201,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_row_proto_msgTypes[13]
+	mi := &file_row_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1213,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[13]
+	mi := &file_row_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1226,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{13}
+	return file_row_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -1103,7 +1272,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_row_proto_msgTypes[14]
+	mi := &file_row_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1284,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[14]
+	mi := &file_row_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1297,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{14}
+	return file_row_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Timer) GetBucketId() uint32 {
@@ -1176,7 +1345,7 @@ type ClosedUpload struct {
 
 func (x *ClosedUpload) Reset() {
 	*x = ClosedUpload{}
-	mi := &file_row_proto_msgTypes[15]
+	mi := &file_row_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1357,7 @@ func (x *ClosedUpload) String() string {
 func (*ClosedUpload) ProtoMessage() {}
 
 func (x *ClosedUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[15]
+	mi := &file_row_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1370,7 @@ func (x *ClosedUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedUpload.ProtoReflect.Descriptor instead.
 func (*ClosedUpload) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{15}
+	return file_row_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClosedUpload) GetIsAborted() bool {
@@ -1215,7 +1384,7 @@ var File_row_proto protoreflect.FileDescriptor
 
 const file_row_proto_rawDesc = "" +
 	"\n" +
-	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\"\xae\x06\n" +
+	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\"\xae\x06\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1249,7 +1418,7 @@ const file_row_proto_rawDesc = "" +
 	"\x13has_previous_period\x18\x04 \x01(\bR\x11hasPreviousPeriod\"@\n" +
 	"\x06Cursor\x12\x1c\n" +
 	"\tprocessed\x18\x01 \x01(\fR\tprocessed\x12\x18\n" +
-	"\atrimmed\x18\x02 \x01(\fR\atrimmed\"\x8e\x02\n" +
+	"\atrimmed\x18\x02 \x01(\fR\atrimmed\"\xf7\x03\n" +
 	"\x06Bucket\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12!\n" +
 	"\fobject_bytes\x18\x02 \x01(\x04R\vobjectBytes\x12'\n" +
@@ -1257,7 +1426,13 @@ const file_row_proto_rawDesc = "" +
 	"\tis_sealed\x18\x04 \x01(\bR\bisSealed\x12*\n" +
 	"\x11is_seal_undecided\x18\x05 \x01(\bR\x0fisSealUndecided\x12%\n" +
 	"\x0edeletion_epoch\x18\x06 \x01(\x04R\rdeletionEpoch\x12%\n" +
-	"\x0edeletion_index\x18\a \x01(\x04R\rdeletionIndex\"\xc0\x01\n" +
+	"\x0edeletion_index\x18\a \x01(\x04R\rdeletionIndex\x12C\n" +
+	"\x10retention_policy\x18\n" +
+	" \x01(\v2\x18.cpstore.RetentionPolicyR\x0fretentionPolicy\x12%\n" +
+	"\x0eretained_count\x18\v \x01(\x04R\rretainedCount\x12%\n" +
+	"\x0eretained_bytes\x18\f \x01(\x04R\rretainedBytes\x12.\n" +
+	"\x13delete_marker_count\x18\r \x01(\x04R\x11deleteMarkerCount\x12$\n" +
+	"\x0emin_retired_ms\x18\x0e \x01(\x04R\fminRetiredMs\"\xf9\x01\n" +
 	"\aVersion\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12\x1f\n" +
 	"\vinline_data\x18\x02 \x01(\fR\n" +
@@ -1265,7 +1440,16 @@ const file_row_proto_rawDesc = "" +
 	"\x06stripe\x18\x03 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x04 \x01(\x04R\tcontentId\x12#\n" +
-	"\rtags_revision\x18\x05 \x01(\x04R\ftagsRevision\"\xf9\x01\n" +
+	"\rtags_revision\x18\x05 \x01(\x04R\ftagsRevision\x12\x1a\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x1b\n" +
+	"\tis_shared\x18\a \x01(\bR\bisShared\"\x81\x01\n" +
+	"\bRetained\x12.\n" +
+	"\aversion\x18\x01 \x01(\v2\x14.cpstore.row.VersionR\aversion\x12\x1d\n" +
+	"\n" +
+	"retired_ms\x18\x02 \x01(\x04R\tretiredMs\x12&\n" +
+	"\x0fretired_unix_ms\x18\x03 \x01(\x03R\rretiredUnixMs\"\x1e\n" +
+	"\x06Number\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\x04R\x05value\"\xf9\x01\n" +
 	"\aAttempt\x12'\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x128\n" +
@@ -1329,46 +1513,51 @@ func file_row_proto_rawDescGZIP() []byte {
 	return file_row_proto_rawDescData
 }
 
-var file_row_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_row_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_row_proto_goTypes = []any{
-	(*State)(nil),            // 0: cpstore.row.State
-	(*TimeRange)(nil),        // 1: cpstore.row.TimeRange
-	(*ClockWindow)(nil),      // 2: cpstore.row.ClockWindow
-	(*Cursor)(nil),           // 3: cpstore.row.Cursor
-	(*Bucket)(nil),           // 4: cpstore.row.Bucket
-	(*Version)(nil),          // 5: cpstore.row.Version
-	(*Attempt)(nil),          // 6: cpstore.row.Attempt
-	(*IndexedFragment)(nil),  // 7: cpstore.row.IndexedFragment
-	(*DiskAudit)(nil),        // 8: cpstore.row.DiskAudit
-	(*Copy)(nil),             // 9: cpstore.row.Copy
-	(*Garbage)(nil),          // 10: cpstore.row.Garbage
-	(*Outcome)(nil),          // 11: cpstore.row.Outcome
-	(*Upload)(nil),           // 12: cpstore.row.Upload
-	(*Part)(nil),             // 13: cpstore.row.Part
-	(*Timer)(nil),            // 14: cpstore.row.Timer
-	(*ClosedUpload)(nil),     // 15: cpstore.row.ClosedUpload
-	(*protocol.Object)(nil),  // 16: cpstore.Object
-	(*protocol.Stripe)(nil),  // 17: cpstore.Stripe
-	(*protocol.Outcome)(nil), // 18: cpstore.Outcome
-	(*protocol.Upload)(nil),  // 19: cpstore.Upload
+	(*State)(nil),                    // 0: cpstore.row.State
+	(*TimeRange)(nil),                // 1: cpstore.row.TimeRange
+	(*ClockWindow)(nil),              // 2: cpstore.row.ClockWindow
+	(*Cursor)(nil),                   // 3: cpstore.row.Cursor
+	(*Bucket)(nil),                   // 4: cpstore.row.Bucket
+	(*Version)(nil),                  // 5: cpstore.row.Version
+	(*Retained)(nil),                 // 6: cpstore.row.Retained
+	(*Number)(nil),                   // 7: cpstore.row.Number
+	(*Attempt)(nil),                  // 8: cpstore.row.Attempt
+	(*IndexedFragment)(nil),          // 9: cpstore.row.IndexedFragment
+	(*DiskAudit)(nil),                // 10: cpstore.row.DiskAudit
+	(*Copy)(nil),                     // 11: cpstore.row.Copy
+	(*Garbage)(nil),                  // 12: cpstore.row.Garbage
+	(*Outcome)(nil),                  // 13: cpstore.row.Outcome
+	(*Upload)(nil),                   // 14: cpstore.row.Upload
+	(*Part)(nil),                     // 15: cpstore.row.Part
+	(*Timer)(nil),                    // 16: cpstore.row.Timer
+	(*ClosedUpload)(nil),             // 17: cpstore.row.ClosedUpload
+	(*protocol.RetentionPolicy)(nil), // 18: cpstore.RetentionPolicy
+	(*protocol.Object)(nil),          // 19: cpstore.Object
+	(*protocol.Stripe)(nil),          // 20: cpstore.Stripe
+	(*protocol.Outcome)(nil),         // 21: cpstore.Outcome
+	(*protocol.Upload)(nil),          // 22: cpstore.Upload
 }
 var file_row_proto_depIdxs = []int32{
 	3,  // 0: cpstore.row.State.cursors:type_name -> cpstore.row.Cursor
 	2,  // 1: cpstore.row.State.clock_window:type_name -> cpstore.row.ClockWindow
 	1,  // 2: cpstore.row.State.aborted_ranges:type_name -> cpstore.row.TimeRange
-	16, // 3: cpstore.row.Version.object:type_name -> cpstore.Object
-	17, // 4: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
-	17, // 5: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
-	9,  // 6: cpstore.row.Attempt.retired_copies:type_name -> cpstore.row.Copy
-	7,  // 7: cpstore.row.Attempt.indexed_fragments:type_name -> cpstore.row.IndexedFragment
-	5,  // 8: cpstore.row.Garbage.version:type_name -> cpstore.row.Version
-	18, // 9: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
-	19, // 10: cpstore.row.Upload.upload:type_name -> cpstore.Upload
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	18, // 3: cpstore.row.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
+	19, // 4: cpstore.row.Version.object:type_name -> cpstore.Object
+	20, // 5: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
+	5,  // 6: cpstore.row.Retained.version:type_name -> cpstore.row.Version
+	20, // 7: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
+	11, // 8: cpstore.row.Attempt.retired_copies:type_name -> cpstore.row.Copy
+	9,  // 9: cpstore.row.Attempt.indexed_fragments:type_name -> cpstore.row.IndexedFragment
+	5,  // 10: cpstore.row.Garbage.version:type_name -> cpstore.row.Version
+	21, // 11: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
+	22, // 12: cpstore.row.Upload.upload:type_name -> cpstore.Upload
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_row_proto_init() }
@@ -1382,7 +1571,7 @@ func file_row_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_row_proto_rawDesc), len(file_row_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -156,6 +156,19 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.IsSealUndecided = m.IsSealUndecided
 	r.DeletionEpoch = m.DeletionEpoch
 	r.DeletionIndex = m.DeletionIndex
+	r.RetainedCount = m.RetainedCount
+	r.RetainedBytes = m.RetainedBytes
+	r.DeleteMarkerCount = m.DeleteMarkerCount
+	r.MinRetiredMs = m.MinRetiredMs
+	if rhs := m.RetentionPolicy; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *protocol.RetentionPolicy
+		}); ok {
+			r.RetentionPolicy = vtpb.CloneVT()
+		} else {
+			r.RetentionPolicy = proto.Clone(rhs).(*protocol.RetentionPolicy)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -174,6 +187,8 @@ func (m *Version) CloneVT() *Version {
 	r := new(Version)
 	r.ContentId = m.ContentId
 	r.TagsRevision = m.TagsRevision
+	r.Sequence = m.Sequence
+	r.IsShared = m.IsShared
 	if rhs := m.Object; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *protocol.Object }); ok {
 			r.Object = vtpb.CloneVT()
@@ -201,6 +216,42 @@ func (m *Version) CloneVT() *Version {
 }
 
 func (m *Version) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Retained) CloneVT() *Retained {
+	if m == nil {
+		return (*Retained)(nil)
+	}
+	r := new(Retained)
+	r.Version = m.Version.CloneVT()
+	r.RetiredMs = m.RetiredMs
+	r.RetiredUnixMs = m.RetiredUnixMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Retained) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Number) CloneVT() *Number {
+	if m == nil {
+		return (*Number)(nil)
+	}
+	r := new(Number)
+	r.Value = m.Value
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Number) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -650,6 +701,27 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 	if this.DeletionIndex != that.DeletionIndex {
 		return false
 	}
+	if equal, ok := interface{}(this.RetentionPolicy).(interface {
+		EqualVT(*protocol.RetentionPolicy) bool
+	}); ok {
+		if !equal.EqualVT(that.RetentionPolicy) {
+			return false
+		}
+	} else if !proto.Equal(this.RetentionPolicy, that.RetentionPolicy) {
+		return false
+	}
+	if this.RetainedCount != that.RetainedCount {
+		return false
+	}
+	if this.RetainedBytes != that.RetainedBytes {
+		return false
+	}
+	if this.DeleteMarkerCount != that.DeleteMarkerCount {
+		return false
+	}
+	if this.MinRetiredMs != that.MinRetiredMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -689,11 +761,61 @@ func (this *Version) EqualVT(that *Version) bool {
 	if this.TagsRevision != that.TagsRevision {
 		return false
 	}
+	if this.Sequence != that.Sequence {
+		return false
+	}
+	if this.IsShared != that.IsShared {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Version) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Version)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Retained) EqualVT(that *Retained) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.Version.EqualVT(that.Version) {
+		return false
+	}
+	if this.RetiredMs != that.RetiredMs {
+		return false
+	}
+	if this.RetiredUnixMs != that.RetiredUnixMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Retained) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Retained)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Number) EqualVT(that *Number) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Value != that.Value {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Number) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Number)
 	if !ok {
 		return false
 	}
@@ -1343,6 +1465,48 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinRetiredMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRetiredMs))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.DeleteMarkerCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeleteMarkerCount))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.RetainedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedBytes))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.RetainedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedCount))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.RetentionPolicy != nil {
+		if vtmsg, ok := interface{}(m.RetentionPolicy).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.RetentionPolicy)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.DeletionIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletionIndex))
 		i--
@@ -1421,6 +1585,21 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsShared {
+		i--
+		if m.IsShared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.Sequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.TagsRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TagsRevision))
 		i--
@@ -1481,6 +1660,97 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Retained) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Retained) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Retained) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetiredUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetiredUnixMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.RetiredMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetiredMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Version != nil {
+		size, err := m.Version.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Number) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Number) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Number) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Value != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Value))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2235,6 +2505,28 @@ func (m *Bucket) SizeVT() (n int) {
 	if m.DeletionIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletionIndex))
 	}
+	if m.RetentionPolicy != nil {
+		if size, ok := interface{}(m.RetentionPolicy).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.RetentionPolicy)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RetainedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedCount))
+	}
+	if m.RetainedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedBytes))
+	}
+	if m.DeleteMarkerCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeleteMarkerCount))
+	}
+	if m.MinRetiredMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinRetiredMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2274,6 +2566,45 @@ func (m *Version) SizeVT() (n int) {
 	}
 	if m.TagsRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TagsRevision))
+	}
+	if m.Sequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
+	if m.IsShared {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Retained) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Version != nil {
+		l = m.Version.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RetiredMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetiredMs))
+	}
+	if m.RetiredUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetiredUnixMs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Number) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Value != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Value))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3516,6 +3847,126 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionPolicy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RetentionPolicy == nil {
+				m.RetentionPolicy = &protocol.RetentionPolicy{}
+			}
+			if unmarshal, ok := interface{}(m.RetentionPolicy).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.RetentionPolicy); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedCount", wireType)
+			}
+			m.RetainedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedBytes", wireType)
+			}
+			m.RetainedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeleteMarkerCount", wireType)
+			}
+			m.DeleteMarkerCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeleteMarkerCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRetiredMs", wireType)
+			}
+			m.MinRetiredMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinRetiredMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3723,6 +4174,240 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TagsRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsShared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsShared = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Retained) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Retained: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Retained: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Version == nil {
+				m.Version = &Version{}
+			}
+			if err := m.Version.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredMs", wireType)
+			}
+			m.RetiredMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetiredMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredUnixMs", wireType)
+			}
+			m.RetiredUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetiredUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Number) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Number: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Number: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Value", wireType)
+			}
+			m.Value = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Value |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,189 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// A key's history is its current version, if any, followed by its retained versions and delete markers in
+// descending order of sequence. A version has three numbers, which are equal until it is restored:
+//
+//   - Object.version is the log index of the entry that last made it current.
+//   - Its sequence is the log index of the entry that last put it at the head of the history.
+//   - Its version ID is the log index of its commit, or NullVersionID.
+//
+// journal/retained-versions.md has the reasons.
+
+func getSequence(version *row.Version) uint64 {
+	return cmp.Or(version.Sequence, version.Object.Version)
+}
+
+func (p keyspace) makeHistoryPrefix(table table, bucketID uint32, key string) rowKey {
+	return p.makeKey(table).addUint32(bucketID).addEscaped(key).addByte(0).addByte(0)
+}
+
+func (p keyspace) makeRetainedKey(bucketID uint32, key string, sequence uint64) rowKey {
+	return p.makeHistoryPrefix(tableRetained, bucketID, key).addUint64(^sequence)
+}
+
+// decodeRetainedKey returns the object key in suffix, the part of a retained row's key after the bucket ID.
+func decodeRetainedKey(suffix []byte) []byte {
+	escaped, _, _ := bytes.Cut(suffix, []byte{0, 0})
+	return bytes.ReplaceAll(escaped, []byte{0, 0xff}, []byte{0})
+}
+
+// makeSequenceKey names the row with the sequence of a retained version whose ID differs from it.
+func (p keyspace) makeSequenceKey(bucketID uint32, key string, versionID uint64) rowKey {
+	return p.makeHistoryPrefix(tableSequences, bucketID, key).addUint64(versionID)
+}
+
+// getRetained returns the retained version or delete marker with a sequence, or nil.
+func (r *reader) getRetained(bucketID uint32, key string, sequence uint64) *row.Retained {
+	retained := &row.Retained{}
+	if !r.getRow(r.makeRetainedKey(bucketID, key, sequence), retained) {
+		return nil
+	}
+	return retained
+}
+
+// findRetained returns the retained version or delete marker with a version ID, or nil.
+func (r *reader) findRetained(bucketID uint32, key string, versionID uint64) *row.Retained {
+	sequence := &row.Number{Value: versionID}
+	r.getRow(r.makeSequenceKey(bucketID, key, versionID), sequence)
+	retained := r.getRetained(bucketID, key, sequence.Value)
+	if (retained == nil) || !hasVersionID(retained.Version, versionID) {
+		return nil
+	}
+	return retained
+}
+
+func hasVersionID(version *row.Version, versionID uint64) bool {
+	return (version != nil) && (version.Object.ResolveVersionID() == versionID)
+}
+
+// findNewestRetained returns a key's newest retained version, or nil if more than maxMarkerCount markers precede it.
+func (r *reader) findNewestRetained(bucketID uint32, key string, maxMarkerCount int) *row.Retained {
+	markerCount := 0
+	for position, value := range r.scanPrefix(r.makeHistoryPrefix(tableRetained, bucketID, key)) {
+		retained := &row.Retained{}
+		if (markerCount > maxMarkerCount) || !r.decodeRow(position, value, retained) {
+			break
+		}
+		if !retained.Version.Object.IsDeleteMarker {
+			return retained
+		}
+		markerCount++
+	}
+	return nil
+}
+
+// findVersion returns the version or delete marker with versionID, or for 0 the current version, or else nil.
+// Unless versionID is 0, it reads several rows.
+func (r *reader) findVersion(bucketID uint32, key string, versionID uint64) *row.Version {
+	current := r.getVersion(bucketID, key)
+	if (versionID == 0) || hasVersionID(current, versionID) {
+		return current
+	}
+	version := r.findRetained(bucketID, key, versionID).GetVersion()
+	r.refreshStripe(version)
+	return version
+}
+
+// refreshStripe gives a version that is not current the present locations of its stripe. version may be nil.
+func (r *reader) refreshStripe(version *row.Version) {
+	if version.GetStripe() != nil {
+		version.Stripe = r.getAttempt(version.Stripe.AttemptId).GetStripe()
+	}
+}
+
+// getRetentionPolicy returns nil if the bucket has none since its latest creation.
+func (t *transaction) getRetentionPolicy(bucketID uint32) *protocol.RetentionPolicy {
+	bucket := t.buckets[bucketID]
+	if bucket.GetRetentionPolicy().GetEpoch() <= bucket.GetDeletionEpoch() {
+		return nil
+	}
+	return bucket.RetentionPolicy
+}
+
+// extendHistory precedes the replacement of previous, which may be nil, by the new version or delete marker next.
+// It assigns the version ID of next.
+func (t *transaction) extendHistory(previous *row.Version, next *protocol.Object) {
+	next.VersionId = 0
+	policy := t.getRetentionPolicy(t.command.BucketId)
+	if policy == nil {
+		return
+	}
+	if policy.GetEffectiveVersioning() == protocol.Versioning_VERSIONING_ENABLED {
+		next.VersionId = t.index
+	} else if null := t.findRetained(t.command.BucketId, t.command.Key, protocol.NullVersionID); null != nil {
+		t.removeRetained(t.command.BucketId, t.command.Key, null)
+	}
+	t.retainVersion(previous, next)
+}
+
+// retainVersion retains previous, the current version or nil, unless the policy forbids it or next has the same ID.
+func (t *transaction) retainVersion(previous *row.Version, next *protocol.Object) {
+	isReplaced := (previous == nil) || hasVersionID(previous, next.ResolveVersionID())
+	if isReplaced || !t.getRetentionPolicy(t.command.BucketId).RetainsVersions() {
+		return
+	}
+	retained := t.shareVersion(previous)
+	if retained.Stripe != nil {
+		retained.Stripe = &protocol.Stripe{AttemptId: retained.Stripe.AttemptId}
+	}
+	t.addRetained(retained)
+}
+
+// addDeleteMarker precedes the deletion of previous, which may be nil. It returns nil if the bucket retains nothing.
+func (t *transaction) addDeleteMarker(previous *row.Version) *protocol.Object {
+	if !t.getRetentionPolicy(t.command.BucketId).RetainsVersions() {
+		return nil
+	}
+	marker := &protocol.Object{Version: t.index, ModifiedUnixMs: t.command.LeaderUnixMs, IsDeleteMarker: true}
+	t.extendHistory(previous, marker)
+	t.addRetained(&row.Version{Object: marker})
+	return marker
+}
+
+func (t *transaction) addRetained(version *row.Version) {
+	bucketID := t.command.BucketId
+	key := t.command.Key
+	retained := &row.Retained{Version: version, RetiredMs: t.state.ShardTimeMs, RetiredUnixMs: t.command.LeaderUnixMs}
+	sequence := getSequence(version)
+	t.setRow(t.makeRetainedKey(bucketID, key, sequence), retained)
+	if versionID := version.Object.ResolveVersionID(); versionID != sequence {
+		t.setRow(t.makeSequenceKey(bucketID, key, versionID), &row.Number{Value: sequence})
+	}
+	t.setBytes(t.makeRetirementKey(bucketID, retained.RetiredMs).addUint64(sequence), []byte(key))
+	t.updateBucket(bucketID, func(bucket *row.Bucket) {
+		if version.Object.IsDeleteMarker {
+			bucket.DeleteMarkerCount++
+			return
+		}
+		bucket.RetainedCount++
+		bucket.RetainedBytes += version.Object.Size
+	})
+}
+
+// removeRetained undoes addRetained. A lookup may just have returned the version, so its read lease starts.
+func (t *transaction) removeRetained(bucketID uint32, key string, retained *row.Retained) {
+	version := retained.Version
+	sequence := getSequence(version)
+	t.deleteRow(t.makeRetainedKey(bucketID, key, sequence))
+	if versionID := version.Object.ResolveVersionID(); versionID != sequence {
+		t.deleteRow(t.makeSequenceKey(bucketID, key, versionID))
+	}
+	t.deleteRow(t.makeRetirementKey(bucketID, retained.RetiredMs).addUint64(sequence))
+	if version.Object.IsDeleteMarker {
+		t.updateBucket(bucketID, func(bucket *row.Bucket) { bucket.DeleteMarkerCount-- })
+		return
+	}
+	t.retireVersion(bucketID, key, version)
+	t.updateBucket(bucketID, func(bucket *row.Bucket) {
+		bucket.RetainedCount--
+		bucket.RetainedBytes -= version.Object.Size
+	})
+}

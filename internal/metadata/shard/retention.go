@@ -1,0 +1,95 @@
+package shard
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Retained versions expire in the order of their retirement, separately for each bucket. No row holds
+// a deadline, so a new policy applies to the existing versions without a write to any of them.
+
+func (p keyspace) makeRetirementKey(bucketID uint32, retiredMs uint64) rowKey {
+	return p.makeKey(tableRetirements).addUint32(bucketID).addUint64(retiredMs)
+}
+
+func countRetainedRows(bucket *row.Bucket) uint64 {
+	return bucket.GetRetainedCount() + bucket.GetDeleteMarkerCount()
+}
+
+// applyRetentionPolicy precedes the command's operation. A leader with an old map cannot restore an earlier policy.
+func (t *transaction) applyRetentionPolicy() {
+	bucketID := t.command.BucketId
+	policy := t.command.RetentionPolicy
+	if (policy == nil) || (t.getRevision() < protocol.Revision2) || (policy.Epoch <= t.stats.policyEpochs[bucketID]) {
+		return
+	}
+	t.updateBucket(bucketID, func(bucket *row.Bucket) { bucket.RetentionPolicy = policy })
+	t.stats.policyEpochs = maps.Clone(t.stats.policyEpochs)
+	t.stats.policyEpochs[bucketID] = policy.Epoch
+}
+
+// ListOutdatedPolicies returns the IDs of the buckets for which Options.GetBucket has a newer retention policy than
+// the shard has stored. The leader proposes a SyncBucket for each.
+func (s *Shard) ListOutdatedPolicies() (bucketIDs []uint32) {
+	for bucketID, epoch := range s.GetStats().policyEpochs {
+		if s.getBucket(bucketID).GetRetentionPolicy().GetEpoch() > epoch {
+			bucketIDs = append(bucketIDs, bucketID)
+		}
+	}
+	return bucketIDs
+}
+
+// computeExpiryEndMs returns the shard time before which a bucket's expired versions were retired.
+// The margin covers the part of one tick that precedes the retirement.
+func (t *transaction) computeExpiryEndMs(bucketID uint32) uint64 {
+	endMs := t.subtractFromShardTime(t.getRetentionPolicy(bucketID).GetLifetimeMs())
+	return endMs - min(endMs, MaxTickElapsedMs)
+}
+
+// expireVersions removes a bounded number of the retained versions and delete markers whose lifetime has passed.
+func (t *transaction) expireVersions() {
+	var dueBucketIDs []uint32
+	for bucketID := range t.stats.policyEpochs {
+		bucket := t.buckets[bucketID]
+		if (countRetainedRows(bucket) > 0) && (bucket.MinRetiredMs < t.computeExpiryEndMs(bucketID)) {
+			dueBucketIDs = append(dueBucketIDs, bucketID)
+		}
+	}
+	slices.Sort(dueBucketIDs)
+	budget := maxExpiriesPerTick
+	for _, bucketID := range dueBucketIDs {
+		budget -= t.expireBucketVersions(bucketID, t.computeExpiryEndMs(bucketID), budget)
+		if budget == 0 {
+			t.state.HasMoreWork = true
+			return
+		}
+	}
+}
+
+// expireBucketVersions removes up to limit of the bucket's rows that were retired before endMs.
+func (t *transaction) expireBucketVersions(bucketID uint32, endMs uint64, limit int) (removedCount int) {
+	prefix := t.makeKey(tableRetirements).addUint32(bucketID)
+	start := t.makeRetirementKey(bucketID, t.buckets[bucketID].MinRetiredMs)
+	minRetiredMs := t.state.ShardTimeMs
+	for position, key := range t.scanRange(start, prefix.computeEnd()) {
+		retiredMs := binary.BigEndian.Uint64(position[len(prefix):])
+		if (retiredMs >= endMs) || (removedCount == limit) {
+			minRetiredMs = retiredMs
+			break
+		}
+		sequence := binary.BigEndian.Uint64(position[len(prefix)+8:])
+		retained := t.getRetained(bucketID, string(key), sequence)
+		if retained == nil {
+			t.recordError(protocol.Errorf(protocol.Code_INTERNAL, "row %x names no retained version", position))
+			break
+		}
+		t.removeRetained(bucketID, string(key), retained)
+		removedCount++
+	}
+	t.updateBucket(bucketID, func(bucket *row.Bucket) { bucket.MinRetiredMs = minRetiredMs })
+	return removedCount
+}

@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// maxSkippedMarkerCount bounds the rows that an Undelete without a version ID reads.
+const maxSkippedMarkerCount = 10_000
+
+// computeVersionFingerprint is computeFingerprint for an operation on one version.
+func computeVersionFingerprint(operation string, versionID uint64, condition *protocol.Condition) uint64 {
+	return xxh3.HashSeed(binary.BigEndian.AppendUint64([]byte(operation), versionID), computeFingerprint(nil, condition))
+}
+
+// decideWrite records the result of decide for the key's current version, unless the command's write has an outcome.
+func (t *transaction) decideWrite(fingerprint uint64, decide func(*row.Version) *protocol.Outcome) *protocol.Error {
+	write := t.locateWrite(t.command.BucketId, t.command.Key, t.command.GetWrite())
+	isDecided, err := t.replayOutcome(write, fingerprint)
+	if isDecided || (err != nil) {
+		return err
+	}
+	if err := t.checkBucket(); err != nil {
+		return err
+	}
+	t.recordOutcome(write, fingerprint, decide(t.getVersion(t.command.BucketId, t.command.Key)))
+	return nil
+}
+
+func (t *transaction) applyUndelete(request *protocol.Undelete) *protocol.Error {
+	fingerprint := computeVersionFingerprint("undelete", request.VersionId, request.Condition)
+	return t.decideWrite(fingerprint, func(current *row.Version) *protocol.Outcome {
+		return t.undeleteVersion(request, current)
+	})
+}
+
+func (t *transaction) undeleteVersion(request *protocol.Undelete, current *row.Version) *protocol.Outcome {
+	failure := newFailedOutcome(current)
+	isPresent := hasVersionID(current, request.VersionId) || ((current != nil) && (request.VersionId == 0))
+	if isPresent || !request.Condition.IsMet(current.GetObject()) {
+		return failure
+	}
+	var retained *row.Retained
+	if request.VersionId == 0 {
+		retained = t.findNewestRetained(t.command.BucketId, t.command.Key, maxSkippedMarkerCount)
+	} else {
+		retained = t.findRetained(t.command.BucketId, t.command.Key, request.VersionId)
+	}
+	if (retained == nil) || retained.Version.Object.IsDeleteMarker {
+		failure.IsVersionMissing = true
+		return failure
+	}
+	if t.violatesImmutability(current, retained.Version.Object) {
+		failure.ViolatesImmutability = true
+		return failure
+	}
+	restored := t.takeRetained(retained)
+	restored.Sequence = 0
+	// A cache or an expiry rule that compares times must see a new write.
+	restored.Object.ModifiedUnixMs = t.command.LeaderUnixMs
+	restored.Object.WriteId = request.Write.Id
+	restored.Object.IsImmutable = restored.Object.IsImmutable || current.GetObject().GetIsImmutable()
+	t.retainVersion(current, restored.Object)
+	t.replaceVersion(current, restored)
+	return t.newCommittedOutcome(current, restored.Object)
+}
+
+// takeRetained removes a retained version of the command's key, and returns the row that makes it current.
+func (t *transaction) takeRetained(retained *row.Retained) *row.Version {
+	restored := t.shareVersion(retained.Version)
+	t.removeRetained(t.command.BucketId, t.command.Key, retained)
+	t.refreshStripe(restored)
+	restored.Sequence = getSequence(restored)
+	restored.Object.Version = t.index
+	return restored
+}
+
+func (t *transaction) applyDeleteVersion(request *protocol.DeleteVersion) *protocol.Error {
+	fingerprint := computeVersionFingerprint("delete version", request.VersionId, request.Condition)
+	return t.decideWrite(fingerprint, func(current *row.Version) *protocol.Outcome {
+		return t.deleteVersion(request, current)
+	})
+}
+
+func (t *transaction) deleteVersion(request *protocol.DeleteVersion, current *row.Version) *protocol.Outcome {
+	bucketID := t.command.BucketId
+	key := t.command.Key
+	isCurrent := hasVersionID(current, request.VersionId)
+	retained := t.findRetained(bucketID, key, request.VersionId)
+	selected := retained.GetVersion().GetObject()
+	if isCurrent {
+		selected = current.Object
+	}
+	content := selected
+	if selected.GetIsDeleteMarker() {
+		content = nil
+	}
+	failure := newFailedOutcome(current)
+	isProtected := (content != nil) && (t.getRetentionPolicy(bucketID).GetRetentionMs() > 0)
+	failure.ViolatesRetention = isProtected && !request.BypassesRetention
+	switch {
+	case failure.ViolatesRetention || !request.Condition.IsMet(content):
+		failure.IsVersionMissing = selected == nil
+		return failure
+	case isCurrent:
+		t.removeCurrent(current)
+		t.promoteRetained(getSequence(current))
+	case retained != nil:
+		t.removeRetained(bucketID, key, retained)
+		if current == nil {
+			t.promoteRetained(getSequence(retained.Version))
+		}
+	}
+	return t.newCommittedOutcome(current, selected)
+}
+
+// promoteRetained makes the head of an absent key's history current, if it is a version below removedSequence.
+func (t *transaction) promoteRetained(removedSequence uint64) {
+	retained := t.findNewestRetained(t.command.BucketId, t.command.Key, 0)
+	if (retained != nil) && (getSequence(retained.Version) < removedSequence) {
+		t.replaceVersion(nil, t.takeRetained(retained))
+	}
+}
