@@ -98,3 +98,4 @@ generate:
 			--go-vtproto_out=$$directory --go-vtproto_opt=paths=source_relative,features=marshal+unmarshal+size+clone+equal \
 			$$directory/*.proto || exit 1; \
 	done
+	go run ./internal/protocol/typeids $$(find internal -name "*.pb.go")

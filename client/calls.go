@@ -17,7 +17,7 @@ import (
 
 // incarnation identifies a bucket from its creation to its deletion. The zero value matches none.
 type incarnation struct {
-	bucketID uint32
+	bucketID protocol.BucketID
 	// deletionEpoch is that of the previous bucket with this ID, or 0.
 	deletionEpoch uint64
 }
@@ -127,7 +127,7 @@ func (c *Client) useKey(ctx context.Context, operation, bucket, key string, use 
 }
 
 // callGroup sends request to a Raft group's leader. See convertError for undecided.
-func (c *Client) callGroup(ctx context.Context, groupID uint32, request rpc.Request, undecided error) error {
+func (c *Client) callGroup(ctx context.Context, groupID protocol.GroupID, request rpc.Request, undecided error) error {
 	return c.runStep(ctx, undecided, func(ctx context.Context) error {
 		err := c.router.CallGroup(ctx, groupID, request)
 		c.fullShards.recordResult(groupID, err)
@@ -148,7 +148,7 @@ func (c *Client) runStep(ctx context.Context, undecided error, call func(context
 	return convertError(ctx, call(ctx), undecided)
 }
 
-func (c *Client) getShardID(t target) uint32 {
+func (c *Client) getShardID(t target) protocol.ShardID {
 	return protocol.ComputeShardID(t.bucketID, t.key, c.getSettings().ShardCount)
 }
 

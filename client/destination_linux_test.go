@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const (
@@ -27,8 +28,9 @@ const (
 )
 
 type accessRights struct {
-	mode, ownerID, groupID uint32
-	acl                    string
+	mode, ownerID uint32
+	groupID       protocol.GroupID
+	acl           string
 }
 
 func readAccessRights(t *testing.T, path string) accessRights {
@@ -39,7 +41,7 @@ func readAccessRights(t *testing.T, path string) accessRights {
 	if err != nil {
 		length = 0
 	}
-	return accessRights{mode: status.Mode, ownerID: status.Uid, groupID: status.Gid, acl: string(acl[:length])}
+	return accessRights{mode: status.Mode, ownerID: status.Uid, groupID: protocol.GroupID(status.Gid), acl: string(acl[:length])}
 }
 
 // setOwnership gives path another group and owner, as far as the test's privileges allow.

@@ -25,14 +25,14 @@ type spaceRefusal struct {
 }
 
 // recordResult takes the unconverted error of a proposal.
-func (s *fullShards) recordResult(shardID uint32, err error) {
+func (s *fullShards) recordResult(shardID protocol.ShardID, err error) {
 	if (err != nil) && (protocol.GetCode(err) == protocol.Code_DISK_FULL) {
 		s.refusals.Store(shardID, spaceRefusal{err: err, receivedTime: time.Now()})
 	}
 }
 
 // checkSpace returns ErrUnavailable if the shard has just refused a write for lack of space.
-func (s *fullShards) checkSpace(ctx context.Context, shardID uint32) error {
+func (s *fullShards) checkSpace(ctx context.Context, shardID protocol.ShardID) error {
 	value, _ := s.refusals.Load(shardID)
 	refusal, exists := value.(spaceRefusal)
 	if !exists || (time.Since(refusal.receivedTime) >= fullShardRetryInterval) {

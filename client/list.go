@@ -71,7 +71,7 @@ func (c *Client) ListPage(ctx context.Context, bucket string, options ListOption
 		limit, start := getPageSize(options.Limit), computeListStart(options)
 		access := readsession.GetAccess(ctx)
 		compareEntries := func(a, b *protocol.ListEntry) int { return cmp.Compare(a.Key, b.Key) }
-		entries, isTruncated, err := mergeShardPages(ctx, c, bucketID, limit, compareEntries, func(ctx context.Context, address string, shardIDs []uint32) (shardPage[*protocol.ListEntry], error) {
+		entries, isTruncated, err := mergeShardPages(ctx, c, bucketID, limit, compareEntries, func(ctx context.Context, address string, shardIDs []protocol.ShardID) (shardPage[*protocol.ListEntry], error) {
 			request := &protocol.ListObjectsRequest{
 				ShardIds: shardIDs, BucketId: bucketID, Prefix: options.Prefix, Start: start, Delimiter: options.Delimiter, Limit: uint32(limit),
 				ReaderId: access.ReaderID, ReadStep: access.Step, UsesListedSizes: access.UsesListedSizes,
@@ -120,9 +120,9 @@ func getPageSize(limit int) int {
 	return min(limit, MaxPageSize)
 }
 
-func listShardIDs(shardCount uint32) []uint32 {
-	shardIDs := make([]uint32, shardCount)
-	for shardID := range shardCount {
+func listShardIDs(shardCount uint32) []protocol.ShardID {
+	shardIDs := make([]protocol.ShardID, shardCount)
+	for shardID := range protocol.ShardID(shardCount) {
 		shardIDs[shardID] = shardID
 	}
 	return shardIDs
@@ -136,8 +136,8 @@ type shardPage[Entry any] struct {
 }
 
 // mergeShardPages fetches a page from the leaders of all shards, and returns the first limit distinct entries.
-func mergeShardPages[Entry any](ctx context.Context, c *Client, bucketID uint32, limit int, compare func(a, b Entry) int,
-	fetchPage func(ctx context.Context, address string, shardIDs []uint32) (shardPage[Entry], error),
+func mergeShardPages[Entry any](ctx context.Context, c *Client, bucketID protocol.BucketID, limit int, compare func(a, b Entry) int,
+	fetchPage func(ctx context.Context, address string, shardIDs []protocol.ShardID) (shardPage[Entry], error),
 ) (entries []Entry, isTruncated bool, err error) {
 	ctx, cancel := c.limitStep(ctx)
 	defer cancel()
@@ -149,7 +149,7 @@ func mergeShardPages[Entry any](ctx context.Context, c *Client, bucketID uint32,
 	var mutex sync.Mutex
 	// Entries above the last one of a truncated page may have unseen predecessors.
 	var bounds []Entry
-	err = c.router.CallShards(ctx, allShardIDs, func(ctx context.Context, address string, shardIDs []uint32) ([]*protocol.Redirect, error) {
+	err = c.router.CallShards(ctx, allShardIDs, func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
 		if c.router.View().IsBucketDeleted(bucketID) {
 			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "it was deleted")
 		}

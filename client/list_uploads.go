@@ -93,7 +93,7 @@ func (c *Client) ListUploads(ctx context.Context, bucket string, options ListUpl
 		compareUploads := func(a, b *protocol.Upload) int {
 			return cmp.Or(cmp.Compare(a.Key, b.Key), bytes.Compare(a.UploadId, b.UploadId))
 		}
-		uploads, isTruncated, err := mergeShardPages(ctx, c, bucketID, limit, compareUploads, func(ctx context.Context, address string, shardIDs []uint32) (shardPage[*protocol.Upload], error) {
+		uploads, isTruncated, err := mergeShardPages(ctx, c, bucketID, limit, compareUploads, func(ctx context.Context, address string, shardIDs []protocol.ShardID) (shardPage[*protocol.Upload], error) {
 			request := &protocol.ListUploadsRequest{
 				ShardIds: shardIDs, BucketId: bucketID, Prefix: options.Prefix, AfterKey: options.AfterKey, AfterUploadId: afterUploadID, Limit: uint32(limit),
 			}

@@ -86,11 +86,11 @@ func (u *resumableUpload) findInterruptedUpload(ctx context.Context) error {
 // listUploads returns the first uploads in the key's shard whose keys begin with it.
 func (u *resumableUpload) listUploads(ctx context.Context) ([]*protocol.Upload, error) {
 	request := &protocol.ListUploadsRequest{
-		ShardIds: []uint32{u.client.getShardID(u.target)}, BucketId: u.target.bucketID, Prefix: u.target.key,
+		ShardIds: []protocol.ShardID{u.client.getShardID(u.target)}, BucketId: u.target.bucketID, Prefix: u.target.key,
 		Limit: maxResumeCandidateCount, IncludesPuts: true,
 	}
 	var response *protocol.ListUploadsResponse
-	callLeader := func(ctx context.Context, address string, _ []uint32) ([]*protocol.Redirect, error) {
+	callLeader := func(ctx context.Context, address string, _ []protocol.ShardID) ([]*protocol.Redirect, error) {
 		response = &protocol.ListUploadsResponse{}
 		call := rpc.Request{Method: protocol.Method_LIST_UPLOADS, Message: request, Response: response}
 		_, err := u.client.router.Pool().Call(ctx, address, call)

@@ -106,7 +106,7 @@ func (w *Watcher) openCursor(ctx context.Context, bucket string, options WatchOp
 func (w *Watcher) skipExisting(ctx context.Context) error {
 	var mutex sync.Mutex
 	initial := w.cursor.clone()
-	callServer := func(ctx context.Context, address string, shardIDs []uint32) ([]*protocol.Redirect, error) {
+	callServer := func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
 		request := initial.newRequest(shardIDs)
 		request.SkipsExisting = true
 		response, err := w.client.callWatch(ctx, address, request)

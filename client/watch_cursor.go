@@ -32,10 +32,10 @@ type watchCursor struct {
 
 // watchHistory identifies the sequence of commits that a cursor's indexes refer to.
 type watchHistory struct {
-	BucketID      uint32 `json:"bucket_id"`
-	CreatedUnixMs int64  `json:"bucket_created_unix_ms"`
-	DeletionEpoch uint64 `json:"deletion_epoch"`
-	RecoveryEpoch uint64 `json:"recovery_epoch"`
+	BucketID      protocol.BucketID `json:"bucket_id"`
+	CreatedUnixMs int64             `json:"bucket_created_unix_ms"`
+	DeletionEpoch uint64            `json:"deletion_epoch"`
+	RecoveryEpoch uint64            `json:"recovery_epoch"`
 }
 
 // shardPosition has the fields of a protocol.WatchPosition.
@@ -154,7 +154,7 @@ func (c *watchCursor) resumeFrom(stored *watchCursor) error {
 }
 
 // newRequest returns a request that does not wait. shardIDs must be sorted.
-func (c *watchCursor) newRequest(shardIDs []uint32) *protocol.WatchObjectsRequest {
+func (c *watchCursor) newRequest(shardIDs []protocol.ShardID) *protocol.WatchObjectsRequest {
 	request := &protocol.WatchObjectsRequest{
 		BucketId: c.BucketID, Prefix: c.Prefix, Suffix: c.Suffix,
 		DeletionEpoch: c.DeletionEpoch, RecoveryEpoch: c.RecoveryEpoch,

@@ -43,11 +43,11 @@ type watchPoller struct {
 	cursor *watchCursor
 	// polls and idleShardIDs are keyed by the address of the shards' leader.
 	polls        map[string]*longPoll
-	idleShardIDs map[string][]uint32
+	idleShardIDs map[string][]protocol.ShardID
 }
 
 type longPoll struct {
-	shardIDs []uint32
+	shardIDs []protocol.ShardID
 	cancel   context.CancelFunc
 	// isSuperseded means that the poll was cancelled only to add shards to it.
 	isSuperseded bool
@@ -64,7 +64,7 @@ type watchResult struct {
 func startWatchPoller(client *Client, cursor *watchCursor, runsOnly bool) *watchPoller {
 	p := &watchPoller{
 		client: client, cursor: cursor, results: make(chan watchResult, len(cursor.Shards)),
-		polls: map[string]*longPoll{}, idleShardIDs: map[string][]uint32{},
+		polls: map[string]*longPoll{}, idleShardIDs: map[string][]protocol.ShardID{},
 		runsOnly: runsOnly, bucket: cursor.Bucket,
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
@@ -156,7 +156,7 @@ func (p *watchPoller) handleResponse(result watchResult, consume func([]*protoco
 	}
 	// A search follows its own redirects.
 	if (result.poll != nil) && (len(response.Redirects) > 0) {
-		var redirectedIDs []uint32
+		var redirectedIDs []protocol.ShardID
 		for _, redirect := range response.Redirects {
 			redirectedIDs = append(redirectedIDs, redirect.ShardId)
 		}
@@ -184,7 +184,7 @@ func (p *watchPoller) startLongPolls() {
 	}
 }
 
-func (p *watchPoller) startLongPoll(address string, shardIDs []uint32) {
+func (p *watchPoller) startLongPoll(address string, shardIDs []protocol.ShardID) {
 	request := p.cursor.newRequest(shardIDs)
 	request.WaitMs = uint32(async.AddJitter(maxWatchWait, 75, 100).Milliseconds())
 	ctx, cancel := context.WithTimeout(p.ctx, maxWatchWait+watchReplyTimeout)
@@ -201,8 +201,8 @@ func (p *watchPoller) startLongPoll(address string, shardIDs []uint32) {
 }
 
 // hasOtherLeader reports whether the cached leader of any of the shards is not at address.
-func (p *watchPoller) hasOtherLeader(address string, shardIDs []uint32) bool {
-	return slices.ContainsFunc(shardIDs, func(shardID uint32) bool {
+func (p *watchPoller) hasOtherLeader(address string, shardIDs []protocol.ShardID) bool {
+	return slices.ContainsFunc(shardIDs, func(shardID protocol.ShardID) bool {
 		leaderAddress := p.client.router.GetLeaderAddress(shardID)
 		return (leaderAddress != address) && (leaderAddress != "")
 	})
@@ -210,9 +210,9 @@ func (p *watchPoller) hasOtherLeader(address string, shardIDs []uint32) bool {
 
 // startLeaderSearch sends requests that do not wait, until each shard's leader has answered one.
 // It passes each answer on at once, so that a shard without a leader delays no other.
-func (p *watchPoller) startLeaderSearch(shardIDs []uint32) {
+func (p *watchPoller) startLeaderSearch(shardIDs []protocol.ShardID) {
 	cursor := p.cursor.clone()
-	callServer := func(ctx context.Context, address string, shardIDs []uint32) ([]*protocol.Redirect, error) {
+	callServer := func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
 		ctx, cancel := p.client.limitStep(ctx)
 		defer cancel()
 		response, err := p.fetchEvents(ctx, address, cursor.newRequest(shardIDs))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // drainResult is the JSON output of the drain commands.
@@ -70,7 +71,7 @@ func (a *application) newDrainTargetCommands(summaryFormat string, action drainA
 			if (err != nil) || (diskID == 0) {
 				return newUsageError("invalid disk ID %q, expected a number from 'cpstore status'", arguments[0])
 			}
-			return action(ctx, router, admin.DrainTarget{DiskID: uint32(diskID)}, fmt.Sprint("disk ", diskID))
+			return action(ctx, router, admin.DrainTarget{DiskID: protocol.DiskID(diskID)}, fmt.Sprint("disk ", diskID))
 		}),
 	}
 	return []*cobra.Command{node, disk}

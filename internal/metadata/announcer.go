@@ -24,21 +24,21 @@ type announcer struct {
 
 	mutex sync.Mutex
 	// groupIDs lists the groups that the server leads and has not announced.
-	groupIDs []uint32
+	groupIDs []protocol.GroupID
 }
 
 // recordChange does not block.
-func (a *announcer) recordChange(groupID uint32, isLeader bool) {
+func (a *announcer) recordChange(groupID protocol.GroupID, isLeader bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.groupIDs = slices.DeleteFunc(a.groupIDs, func(id uint32) bool { return id == groupID })
+	a.groupIDs = slices.DeleteFunc(a.groupIDs, func(id protocol.GroupID) bool { return id == groupID })
 	if isLeader {
 		a.groupIDs = append(a.groupIDs, groupID)
 		async.Notify(a.changed)
 	}
 }
 
-func (a *announcer) takeGroupIDs() []uint32 {
+func (a *announcer) takeGroupIDs() []protocol.GroupID {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	groupIDs := a.groupIDs

@@ -46,7 +46,7 @@ type swapScheduler struct {
 }
 
 type swapKey struct {
-	bucketID uint32
+	bucketID protocol.BucketID
 	key      string
 }
 

@@ -29,16 +29,16 @@ const (
 type deleteProgress struct {
 	mutex sync.Mutex
 	// sequences maps a disk ID to the last queue sequence that the disk has deleted.
-	sequences map[uint32]uint64
+	sequences map[protocol.DiskID]uint64
 }
 
-func (p *deleteProgress) getSequence(diskID uint32) uint64 {
+func (p *deleteProgress) getSequence(diskID protocol.DiskID) uint64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.sequences[diskID]
 }
 
-func (p *deleteProgress) setSequence(diskID uint32, sequence uint64) {
+func (p *deleteProgress) setSequence(diskID protocol.DiskID, sequence uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.sequences[diskID] = sequence
@@ -68,11 +68,11 @@ func (s *Server) acknowledgeDeletes(state *shardState) {
 type deleteSchedule struct {
 	startTime time.Time
 	// dueTimes maps a disk ID to the start of the period after its last request.
-	dueTimes map[uint32]time.Time
+	dueTimes map[protocol.DiskID]time.Time
 }
 
 func newDeleteSchedule() *deleteSchedule {
-	return &deleteSchedule{startTime: time.Now(), dueTimes: map[uint32]time.Time{}}
+	return &deleteSchedule{startTime: time.Now(), dueTimes: map[protocol.DiskID]time.Time{}}
 }
 
 // admitRequest reports whether a disk with fragmentCount queued deletes gets them now. A full batch does not wait,
@@ -135,7 +135,7 @@ func (s *Server) startDeletes(view *clustermap.View, schedule *deleteSchedule, p
 }
 
 // drainDeleteQueues sends a disk the queues of several shards, in as few requests as possible.
-func (s *Server) drainDeleteQueues(address string, diskID uint32, states []*shardState) error {
+func (s *Server) drainDeleteQueues(address string, diskID protocol.DiskID, states []*shardState) error {
 	if err := s.deleteSlots.Acquire(s.ctx, 1); err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func TestDeleteRequestsPerDisk(t *testing.T) {
 			countsByTick := make([]int, 1+tickCount)
 			totalCount := 0
 			for tickIndex := range countsByTick {
-				for diskID := range uint32(diskCount) {
+				for diskID := range protocol.DiskID(diskCount) {
 					disk := &protocol.Disk{Id: diskID, State: test.state, CapacityBytes: 100, FreeBytes: test.freeBytes}
 					if schedule.admitRequest(settings, disk, test.fragmentCount) {
 						countsByTick[tickIndex]++

@@ -19,7 +19,7 @@ import (
 const maxListResponseBytes = 2 << 20
 
 // beginListing checks a listing request and confirms its shards. It may reorder shardIDs.
-func (s *Server) beginListing(ctx context.Context, call *rpc.Call, bucketID uint32, shardIDs []uint32, limit uint32, keyFieldSizes ...int) ([]shardRead, []*protocol.Redirect, error) {
+func (s *Server) beginListing(ctx context.Context, call *rpc.Call, bucketID protocol.BucketID, shardIDs []protocol.ShardID, limit uint32, keyFieldSizes ...int) ([]shardRead, []*protocol.Redirect, error) {
 	if err := s.authorizeBucket(s.options.Router.View(), call.KeyID(), bucketID, clustermap.Read); err != nil {
 		return nil, nil, err
 	}

@@ -53,8 +53,8 @@ func (s *Server) startLookupForwarding() {
 }
 
 type forwardingTarget struct {
-	shardID      uint32
-	leaderNodeID uint32
+	shardID      protocol.ShardID
+	leaderNodeID protocol.NodeID
 }
 
 // lookupForwarder sends the lookups of one shard to one leader, in batches.

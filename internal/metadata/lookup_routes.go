@@ -38,12 +38,12 @@ type requestRates struct {
 	// directLookups are those that clients sent for the shards that it leads.
 	directLookups float64
 	// lookupsByShardID has the direct and forwarded lookups of those shards.
-	lookupsByShardID map[uint32]float64
+	lookupsByShardID map[protocol.ShardID]float64
 	// forwardedByLeaderID has the lookups that it forwarded.
-	forwardedByLeaderID map[uint32]float64
+	forwardedByLeaderID map[protocol.NodeID]float64
 }
 
-func sumRates(rates map[uint32]float64) (sum float64) {
+func sumRates[ID comparable](rates map[ID]float64) (sum float64) {
 	for _, rate := range rates {
 		sum += rate
 	}
@@ -73,8 +73,8 @@ func (r *rateSampler) sampleRates() *requestRates {
 	rates := &requestRates{
 		commits:             advanceCount(&r.commitCount, commitCount),
 		batches:             float64(s.forwarding.receivedBatchCount.Swap(0)) / seconds,
-		lookupsByShardID:    map[uint32]float64{},
-		forwardedByLeaderID: map[uint32]float64{},
+		lookupsByShardID:    map[protocol.ShardID]float64{},
+		forwardedByLeaderID: map[protocol.NodeID]float64{},
 	}
 	for _, state := range s.shards {
 		directRate := advanceCount(&r.directCounts[state.id], state.lookups.directCount.Load())
@@ -124,7 +124,7 @@ func (s *Server) runRouteUpdates() {
 }
 
 // computeRoutes returns the routes by shard ID. It sends no message unless the server has a busy shard.
-func (s *Server) computeRoutes(rates *requestRates, isCongested bool) map[uint32]*protocol.LookupRoute {
+func (s *Server) computeRoutes(rates *requestRates, isCongested bool) map[protocol.ShardID]*protocol.LookupRoute {
 	view := s.options.Router.View()
 	plan := routePlan{
 		leaderNodeID: view.NodeByName(s.options.Node.Name).GetId(),
@@ -148,12 +148,12 @@ func (s *Server) computeRoutes(rates *requestRates, isCongested bool) map[uint32
 
 // pollRequestRates returns, by node ID, the rates of the metadata servers that answer. It omits those on this
 // server's host, which share its network interface and processors.
-func (s *Server) pollRequestRates(nodeID uint32) map[uint32]float64 {
+func (s *Server) pollRequestRates(nodeID protocol.NodeID) map[protocol.NodeID]float64 {
 	ctx, cancel := context.WithTimeout(s.ctx, ratePollTimeout)
 	defer cancel()
 	localHost, _, _ := net.SplitHostPort(s.options.Node.Address)
 	message := &protocol.GetRequestRateRequest{LeaderNodeId: nodeID}
-	rates := map[uint32]float64{}
+	rates := map[protocol.NodeID]float64{}
 	var mutex sync.Mutex
 	var polls sync.WaitGroup
 	for _, node := range s.options.Router.View().Nodes() {

@@ -14,7 +14,7 @@ import (
 
 // authorizeBucket checks a key's grant on a bucket that the map lists. The shard refuses a deleted bucket itself,
 // since a retried write must still reach its recorded outcome.
-func (s *Server) authorizeBucket(view *clustermap.View, keyID string, bucketID uint32, permission clustermap.Permission) error {
+func (s *Server) authorizeBucket(view *clustermap.View, keyID string, bucketID protocol.BucketID, permission clustermap.Permission) error {
 	if err := s.options.Router.Authorize(keyID, bucketID, permission); err != nil {
 		return err
 	}
@@ -25,7 +25,7 @@ func (s *Server) authorizeBucket(view *clustermap.View, keyID string, bucketID u
 }
 
 // admitKey checks a request about one key, and returns the key's shard.
-func (s *Server) admitKey(call *rpc.Call, bucketID uint32, key string, permission clustermap.Permission) (*shardState, error) {
+func (s *Server) admitKey(call *rpc.Call, bucketID protocol.BucketID, key string, permission clustermap.Permission) (*shardState, error) {
 	if err := s.authorizeBucket(s.options.Router.View(), call.KeyID(), bucketID, permission); err != nil {
 		return nil, err
 	}
@@ -33,7 +33,7 @@ func (s *Server) admitKey(call *rpc.Call, bucketID uint32, key string, permissio
 }
 
 // queryKey runs a linearizable query on the shard of a key. It needs the write grant, because its subject is a write.
-func (s *Server) queryKey(ctx context.Context, call *rpc.Call, bucketID uint32, key string, query func(*shard.Shard) (rpc.Message, error)) (rpc.Message, error) {
+func (s *Server) queryKey(ctx context.Context, call *rpc.Call, bucketID protocol.BucketID, key string, query func(*shard.Shard) (rpc.Message, error)) (rpc.Message, error) {
 	state, err := s.admitKey(call, bucketID, key, clustermap.Write)
 	if err != nil {
 		return nil, err
@@ -73,7 +73,7 @@ func (s *Server) handleGetVerdicts(
 	if err != nil {
 		return nil, err
 	}
-	indexesByShard := map[uint32][]int{}
+	indexesByShard := map[protocol.ShardID][]int{}
 	for index, id := range fragmentIDs {
 		shardID := id.AttemptID().ShardID(uint32(len(s.shards)))
 		indexesByShard[shardID] = append(indexesByShard[shardID], index)
@@ -100,7 +100,7 @@ func (s *Server) handleGetVerdicts(
 
 // readVerdicts sets results[index] to the verdict on fragmentIDs[index], for the indexes of one shard.
 func (s *Server) readVerdicts(
-	read shardRead, diskID uint32, fragmentIDs []protocol.FragmentID, indexes []int, results []byte,
+	read shardRead, diskID protocol.DiskID, fragmentIDs []protocol.FragmentID, indexes []int, results []byte,
 ) error {
 	shardFragmentIDs := make([]protocol.FragmentID, len(indexes))
 	for position, index := range indexes {

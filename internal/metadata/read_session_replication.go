@@ -30,13 +30,16 @@ const (
 )
 
 // sessionReplica is another node's replica of a shard.
-type sessionReplica struct{ shardID, nodeID uint32 }
+type sessionReplica struct {
+	shardID protocol.ShardID
+	nodeID  protocol.NodeID
+}
 
 // fullCopyStamp holds the values whose change makes a sessionReplica need a full copy.
 type fullCopyStamp struct{ leadershipChangeCount, replicaID, startID uint64 }
 
 // sessionBatches holds sessions by the ID of the receiving node.
-type sessionBatches map[uint32][]readsession.Session
+type sessionBatches map[protocol.NodeID][]readsession.Session
 
 func (r *readSessions) queueSession(session readsession.Session) {
 	r.mutex.Lock()
@@ -93,7 +96,7 @@ func (s *Server) takeChangedSessions() sessionBatches {
 	localNodeID := view.NodeByName(s.options.Node.Name).GetId()
 	batches := sessionBatches{}
 	for _, session := range sessions {
-		for _, replica := range view.Group(uint32(session.ShardID)).GetReplicas() {
+		for _, replica := range view.Group(protocol.GroupID(session.ShardID)).GetReplicas() {
 			if replica.NodeID() != localNodeID {
 				batches[replica.NodeID()] = append(batches[replica.NodeID()], session)
 			}
@@ -118,7 +121,7 @@ func (s *Server) planFullCopies(stamps map[sessionReplica]fullCopyStamp) session
 		return nil
 	}
 	view := s.options.Router.View()
-	nodeIDsByShard := map[uint32][]uint32{}
+	nodeIDsByShard := map[protocol.ShardID][]protocol.NodeID{}
 	for _, state := range s.shards {
 		changeCount := state.leadershipChangeCount.Load()
 		for _, replica := range view.Group(state.id).GetReplicas() {
@@ -143,7 +146,7 @@ func (s *Server) planFullCopies(stamps map[sessionReplica]fullCopyStamp) session
 		if session.Version == 0 {
 			continue
 		}
-		for _, nodeID := range nodeIDsByShard[uint32(session.ShardID)] {
+		for _, nodeID := range nodeIDsByShard[protocol.ShardID(session.ShardID)] {
 			batches[nodeID] = append(batches[nodeID], session)
 		}
 	}
@@ -181,7 +184,7 @@ func (r *readSessions) sendSessions(
 			ContentHash:      session.ContentHash,
 			Crc64:            session.CRC64,
 			RemainingSeconds: max(session.ExpirySeconds, nowSeconds) - nowSeconds,
-			ShardId:          uint32(session.ShardID),
+			ShardId:          protocol.ShardID(session.ShardID),
 			IsHighPriority:   session.IsHighPriority,
 			FollowsListings:  session.FollowsListings,
 		}

@@ -55,7 +55,7 @@ type readSessions struct {
 	// changedSessions are yet to be sent to the other replicas. Guarded by mutex.
 	changedSessions []readsession.Session
 	// failedNodeIDs holds the nodes that may have missed a copy. Guarded by mutex.
-	failedNodeIDs map[uint32]bool
+	failedNodeIDs map[protocol.NodeID]bool
 }
 
 func newReadSessions(getView func() *clustermap.View, cacheBytes int64) *readSessions {
@@ -63,7 +63,7 @@ func newReadSessions(getView func() *clustermap.View, cacheBytes int64) *readSes
 		getView:       getView,
 		hasChanges:    make(chan struct{}, 1),
 		hasNewLeader:  make(chan struct{}, 1),
-		failedNodeIDs: map[uint32]bool{},
+		failedNodeIDs: map[protocol.NodeID]bool{},
 	}
 	tableBytes := cmp.Or(cacheBytes, multiraft.DefaultBlockCacheBytes) / sessionCacheDivisor
 	r.getTable = sync.OnceValue(func() *readsession.Table {
@@ -99,7 +99,7 @@ func (r *readSessions) updateSession(session readsession.Session, rule readsessi
 	return nil
 }
 
-func (r *readSessions) isGuarded(bucketID uint32) bool {
+func (r *readSessions) isGuarded(bucketID protocol.BucketID) bool {
 	return !r.getView().Bucket(bucketID).GetIsRangeGuardDisabled()
 }
 

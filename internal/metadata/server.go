@@ -92,7 +92,7 @@ type Server struct {
 
 	controlMachine atomic.Pointer[control.StateMachine]
 	shardMutex     sync.Mutex
-	shardsByID     map[uint32]*shardState
+	shardsByID     map[protocol.ShardID]*shardState
 
 	// workers counts the goroutines that use the database, running queries included.
 	workers sync.WaitGroup
@@ -117,7 +117,7 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 		transport:    raftTransport{router: options.Router, pool: options.Router.Pool().Fork()},
 		done:         make(chan struct{}),
 		announcer:    announcer{changed: make(chan struct{}, 1)},
-		shardsByID:   map[uint32]*shardState{},
+		shardsByID:   map[protocol.ShardID]*shardState{},
 		readSessions: newReadSessions(options.Router.View, options.CacheBytes),
 		deleteSlots:  semaphore.NewWeighted(maxConcurrentDeletes),
 	}
@@ -159,8 +159,8 @@ func (s *Server) openHost(directory string, getGenesis func() *protocol.ClusterM
 			SegmentBytes:  min(cacheBytes/128, maxSegmentBytes),
 		},
 		FS: s.options.FS, Directory: directory, ClusterID: s.options.ClusterID, Transport: s.transport,
-		NewStateMachine:   func(groupID uint32) multiraft.StateMachine { return s.newStateMachine(groupID, getGenesis()) },
-		AllowsFollowerLag: func(groupID uint32) bool { return groupID != protocol.ControlGroupID },
+		NewStateMachine:   func(groupID protocol.GroupID) multiraft.StateMachine { return s.newStateMachine(groupID, getGenesis()) },
+		AllowsFollowerLag: func(groupID protocol.GroupID) bool { return groupID != protocol.ControlGroupID },
 		OnLeaderChange:    s.handleLeaderChange,
 		Logger:            s.options.Logger, Registerer: s.options.Registerer,
 	})
@@ -175,7 +175,7 @@ func (s *Server) run() error {
 	s.host = host
 	s.listings = newScanQueue("listings", &s.clientActivity)
 	s.verdicts = newScanQueue("verdict requests", &s.clientActivity)
-	for shardID := range s.options.Router.View().Settings().ShardCount {
+	for shardID := range protocol.ShardID(s.options.Router.View().Settings().ShardCount) {
 		s.shards = append(s.shards, s.getShardState(shardID))
 	}
 	s.registerMetrics()

@@ -13,7 +13,7 @@ import (
 
 // shardState is what the server keeps for a shard, whether or not it hosts a replica now.
 type shardState struct {
-	id uint32
+	id protocol.ShardID
 	// machine belongs to the latest replica. It is set before the replica can lead.
 	machine atomic.Pointer[shard.Shard]
 	// leadershipChangeCount is odd while the server leads the shard.
@@ -47,20 +47,20 @@ func (r shardRead) checkResult(readErr error) error {
 }
 
 // getShardState creates the state on first use. The host creates its machines before the shard count is known.
-func (s *Server) getShardState(shardID uint32) *shardState {
+func (s *Server) getShardState(shardID protocol.ShardID) *shardState {
 	s.shardMutex.Lock()
 	defer s.shardMutex.Unlock()
 	if s.shardsByID[shardID] == nil {
 		s.shardsByID[shardID] = &shardState{
 			id:      shardID,
 			waiters: waiterSet{serverWaiterCount: &s.waiterCount, waiters: map[objectName]map[*waiter]struct{}{}},
-			deletes: deleteProgress{sequences: map[uint32]uint64{}},
+			deletes: deleteProgress{sequences: map[protocol.DiskID]uint64{}},
 		}
 	}
 	return s.shardsByID[shardID]
 }
 
-func (s *Server) newStateMachine(groupID uint32, genesis *protocol.ClusterMap) multiraft.StateMachine {
+func (s *Server) newStateMachine(groupID protocol.GroupID, genesis *protocol.ClusterMap) multiraft.StateMachine {
 	if groupID == protocol.ControlGroupID {
 		machine := control.NewStateMachine(genesis, s.options.Router.Install)
 		s.controlMachine.Store(machine)
@@ -73,7 +73,7 @@ func (s *Server) newStateMachine(groupID uint32, genesis *protocol.ClusterMap) m
 	recorder.Shard = shard.New(groupID, shard.Options{
 		KeyPrefix: multiraft.KeyPrefix(groupID), OnKeysChanged: recorder.recordKeys, Tombstones: &s.tombstones,
 		CachedRowCount: cachedRowCount / s.getShardCount(genesis),
-		GetBucket:      func(bucketID uint32) *protocol.Bucket { return s.options.Router.View().Bucket(bucketID) },
+		GetBucket:      func(bucketID protocol.BucketID) *protocol.Bucket { return s.options.Router.View().Bucket(bucketID) },
 	})
 	state.machine.Store(recorder.Shard)
 	return recorder
@@ -88,7 +88,7 @@ func (s *Server) getShardCount(genesis *protocol.ClusterMap) int {
 	return int(cmp.Or(genesis.GetSettings().GetShardCount(), protocol.MaxShardCount))
 }
 
-func (s *Server) handleLeaderChange(groupID uint32, isLeader bool) {
+func (s *Server) handleLeaderChange(groupID protocol.GroupID, isLeader bool) {
 	s.announcer.recordChange(groupID, isLeader)
 	if groupID == protocol.ControlGroupID {
 		return
@@ -102,18 +102,18 @@ func (s *Server) handleLeaderChange(groupID uint32, isLeader bool) {
 }
 
 // getShard returns the machine of the shard's latest local replica, or nil.
-func (s *Server) getShard(shardID uint32) *shard.Shard {
+func (s *Server) getShard(shardID protocol.ShardID) *shard.Shard {
 	if s.checkShardIDs(shardID) != nil {
 		return nil
 	}
 	return s.shards[shardID].machine.Load()
 }
 
-func (s *Server) computeShardID(bucketID uint32, key string) uint32 {
+func (s *Server) computeShardID(bucketID protocol.BucketID, key string) protocol.ShardID {
 	return protocol.ComputeShardID(bucketID, key, uint32(len(s.shards)))
 }
 
-func (s *Server) checkShardIDs(shardIDs ...uint32) error {
+func (s *Server) checkShardIDs(shardIDs ...protocol.ShardID) error {
 	for _, shardID := range shardIDs {
 		if int(shardID) >= len(s.shards) {
 			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "shard ID %d is not below shard_count %d", shardID, len(s.shards))
@@ -123,12 +123,12 @@ func (s *Server) checkShardIDs(shardIDs ...uint32) error {
 }
 
 // confirmShards confirms distinct shards together. Each of them is in either reads or redirects.
-func (s *Server) confirmShards(ctx context.Context, shardIDs []uint32) (reads []shardRead, redirects []*protocol.Redirect, err error) {
+func (s *Server) confirmShards(ctx context.Context, shardIDs []protocol.ShardID) (reads []shardRead, redirects []*protocol.Redirect, err error) {
 	if err := s.checkShardIDs(shardIDs...); err != nil {
 		return nil, nil, err
 	}
 	type confirmation struct {
-		shardID uint32
+		shardID protocol.ShardID
 		err     error
 	}
 	confirmations := make(chan confirmation, len(shardIDs))
@@ -150,7 +150,7 @@ func (s *Server) confirmShards(ctx context.Context, shardIDs []uint32) (reads []
 	return reads, redirects, nil
 }
 
-func (s *Server) newRedirect(shardID uint32) *protocol.Redirect {
+func (s *Server) newRedirect(shardID protocol.ShardID) *protocol.Redirect {
 	status, _ := s.host.GetStatus(shardID)
 	return &protocol.Redirect{ShardId: shardID, LeaderNodeId: status.LeaderNodeID}
 }

@@ -24,10 +24,10 @@ func TestRowCacheIsDividedAmongShardsWithoutGenesis(t *testing.T) {
 	require.NoError(t, err)
 	defer db.Close()
 
-	server := &Server{options: Options{Router: router}, shardsByID: map[uint32]*shardState{}, changeLog: changelog.New(0)}
+	server := &Server{options: Options{Router: router}, shardsByID: map[protocol.ShardID]*shardState{}, changeLog: changelog.New(0)}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	for shardID := range uint32(shardCount) {
+	for shardID := range protocol.ShardID(shardCount) {
 		require.NoError(t, server.newStateMachine(shardID, nil).Load(db))
 	}
 	runtime.ReadMemStats(&after)

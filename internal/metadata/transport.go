@@ -16,17 +16,17 @@ type raftTransport struct {
 	pool   *rpc.Pool
 }
 
-func (t raftTransport) Send(nodeID uint32, batch []byte) {
+func (t raftTransport) Send(nodeID protocol.NodeID, batch []byte) {
 	if node := t.router.View().Node(nodeID); node != nil {
 		t.pool.SendWithProbe(t.router.GetAddress(node), protocol.Method_RAFT_MESSAGES, batch)
 	}
 }
 
-func (t raftTransport) IsReachable(nodeID uint32) bool {
+func (t raftTransport) IsReachable(nodeID protocol.NodeID) bool {
 	return t.pool.IsResponsive(t.router.GetAddress(t.router.View().Node(nodeID)))
 }
 
-func (t raftTransport) SendSnapshotChunk(ctx context.Context, nodeID uint32, chunk []byte) error {
+func (t raftTransport) SendSnapshotChunk(ctx context.Context, nodeID protocol.NodeID, chunk []byte) error {
 	node := t.router.View().Node(nodeID)
 	if node == nil {
 		return protocol.Errorf(protocol.Code_STALE_MAP, "node %d is not in the cluster map", nodeID)

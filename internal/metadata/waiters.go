@@ -14,7 +14,7 @@ import (
 const maxWaiters = 100_000
 
 type objectName struct {
-	bucketID uint32
+	bucketID protocol.BucketID
 	key      string
 }
 

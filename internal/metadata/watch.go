@@ -78,7 +78,7 @@ func (q *watchQuery) validateRequest() error {
 }
 
 func (q *watchQuery) skipExisting(ctx context.Context) error {
-	var shardIDs []uint32
+	var shardIDs []protocol.ShardID
 	for _, position := range q.request.Positions {
 		shardIDs = append(shardIDs, position.ShardId)
 	}

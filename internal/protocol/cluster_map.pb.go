@@ -506,7 +506,7 @@ type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Positive and never reused.
-	Id      uint32 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Id      NodeID `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	Name    string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Role    Role   `protobuf:"varint,4,opt,name=role,proto3,enum=cpstore.Role" json:"role,omitempty"`
 	Address string `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
@@ -583,7 +583,7 @@ func (x *Node) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *Node) GetId() uint32 {
+func (x *Node) GetId() NodeID {
 	if x != nil {
 		return x.Id
 	}
@@ -734,8 +734,8 @@ type Disk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Positive and never reused.
-	Id     uint32 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	NodeId uint32 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Id     DiskID `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	NodeId NodeID `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Random identity written when the directory was formatted.
 	StoreId uint64 `protobuf:"fixed64,4,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	Path    string `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
@@ -804,14 +804,14 @@ func (x *Disk) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *Disk) GetId() uint32 {
+func (x *Disk) GetId() DiskID {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *Disk) GetNodeId() uint32 {
+func (x *Disk) GetNodeId() NodeID {
 	if x != nil {
 		return x.NodeId
 	}
@@ -920,9 +920,9 @@ func (x *Disk) GetClass() DiskClass {
 type Group struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Epoch                 uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Id                    uint32                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Id                    GroupID                `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	Replicas              []*Replica             `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	PreferredLeaderNodeId uint32                 `protobuf:"varint,4,opt,name=preferred_leader_node_id,json=preferredLeaderNodeId,proto3" json:"preferred_leader_node_id,omitempty"`
+	PreferredLeaderNodeId NodeID                 `protobuf:"varint,4,opt,name=preferred_leader_node_id,json=preferredLeaderNodeId,proto3" json:"preferred_leader_node_id,omitempty"`
 	// Unset if the group has never been recovered.
 	Recovery *Recovery `protobuf:"bytes,5,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// Control group only: the requests per second, by shard ID, for which the leaders are placed. It may be empty.
@@ -968,7 +968,7 @@ func (x *Group) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *Group) GetId() uint32 {
+func (x *Group) GetId() GroupID {
 	if x != nil {
 		return x.Id
 	}
@@ -982,7 +982,7 @@ func (x *Group) GetReplicas() []*Replica {
 	return nil
 }
 
-func (x *Group) GetPreferredLeaderNodeId() uint32 {
+func (x *Group) GetPreferredLeaderNodeId() NodeID {
 	if x != nil {
 		return x.PreferredLeaderNodeId
 	}
@@ -1135,11 +1135,11 @@ type Bucket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Positive. It belongs to the name: a bucket that is created again keeps it, and no other name gets it.
-	Id            uint32 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	IsWriteOnce   bool   `protobuf:"varint,4,opt,name=is_write_once,json=isWriteOnce,proto3" json:"is_write_once,omitempty"`
-	CreatedUnixMs int64  `protobuf:"varint,5,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
-	IsDeleted     bool   `protobuf:"varint,6,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	Id            BucketID `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string   `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	IsWriteOnce   bool     `protobuf:"varint,4,opt,name=is_write_once,json=isWriteOnce,proto3" json:"is_write_once,omitempty"`
+	CreatedUnixMs int64    `protobuf:"varint,5,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	IsDeleted     bool     `protobuf:"varint,6,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	// Orders SealBucket and UnsealBucket commands. From Revision1 on, it voids the seals of lower generations.
 	SealGeneration uint64 `protobuf:"varint,7,opt,name=seal_generation,json=sealGeneration,proto3" json:"seal_generation,omitempty"`
 	// A deletion is sealing the shards, or, at Revision0, unsealing them after a refusal.
@@ -1200,7 +1200,7 @@ func (x *Bucket) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *Bucket) GetId() uint32 {
+func (x *Bucket) GetId() BucketID {
 	if x != nil {
 		return x.Id
 	}

@@ -3826,7 +3826,7 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Id |= uint32(b&0x7F) << shift
+				m.Id |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4360,7 +4360,7 @@ func (m *Disk) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Id |= uint32(b&0x7F) << shift
+				m.Id |= DiskID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4379,7 +4379,7 @@ func (m *Disk) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NodeId |= uint32(b&0x7F) << shift
+				m.NodeId |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4755,7 +4755,7 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Id |= uint32(b&0x7F) << shift
+				m.Id |= GroupID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4808,7 +4808,7 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PreferredLeaderNodeId |= uint32(b&0x7F) << shift
+				m.PreferredLeaderNodeId |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5218,7 +5218,7 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Id |= uint32(b&0x7F) << shift
+				m.Id |= BucketID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -142,9 +142,9 @@ func (x *RegisterNodeRequest) GetPreviousStartId() uint64 {
 type RegisterNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if previous_start_id did not match.
-	NodeId uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	NodeId NodeID `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// In the order of the request's disks; 0 for a disk whose store_id is 0 or whose mount is missing.
-	DiskIds []uint32 `protobuf:"varint,2,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	DiskIds []DiskID `protobuf:"varint,2,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
 	Epoch   uint64   `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The present Node.start_id.
 	StartId uint64 `protobuf:"fixed64,4,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
@@ -184,14 +184,14 @@ func (*RegisterNodeResponse) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *RegisterNodeResponse) GetNodeId() uint32 {
+func (x *RegisterNodeResponse) GetNodeId() NodeID {
 	if x != nil {
 		return x.NodeId
 	}
 	return 0
 }
 
-func (x *RegisterNodeResponse) GetDiskIds() []uint32 {
+func (x *RegisterNodeResponse) GetDiskIds() []DiskID {
 	if x != nil {
 		return x.DiskIds
 	}
@@ -275,7 +275,7 @@ func (x *SyncCount) GetCount() uint64 {
 
 type HeartbeatRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	NodeId NodeID                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Disks  []*DiskReport          `protobuf:"bytes,2,rep,name=disks,proto3" json:"disks,omitempty"`
 	// For each group that the node leads.
 	Groups    []*GroupReport `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
@@ -329,7 +329,7 @@ func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *HeartbeatRequest) GetNodeId() uint32 {
+func (x *HeartbeatRequest) GetNodeId() NodeID {
 	if x != nil {
 		return x.NodeId
 	}
@@ -477,8 +477,8 @@ func (x *MetadataSpace) GetAvailableBytes() uint64 {
 // Divergence reports that the node's replica of a group has other state than the replica on another node.
 type Divergence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	OtherNodeId   uint32                 `protobuf:"varint,2,opt,name=other_node_id,json=otherNodeId,proto3" json:"other_node_id,omitempty"`
+	GroupId       GroupID                `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	OtherNodeId   NodeID                 `protobuf:"varint,2,opt,name=other_node_id,json=otherNodeId,proto3" json:"other_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,14 +513,14 @@ func (*Divergence) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Divergence) GetGroupId() uint32 {
+func (x *Divergence) GetGroupId() GroupID {
 	if x != nil {
 		return x.GroupId
 	}
 	return 0
 }
 
-func (x *Divergence) GetOtherNodeId() uint32 {
+func (x *Divergence) GetOtherNodeId() NodeID {
 	if x != nil {
 		return x.OtherNodeId
 	}
@@ -584,7 +584,7 @@ func (x *HeartbeatResponse) GetClusterUnixMs() int64 {
 type DiskReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for a configured directory that could not be opened and has no disk in the map.
-	DiskId uint32 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId DiskID `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// Set if disk_id is 0.
 	Path      string `protobuf:"bytes,15,opt,name=path,proto3" json:"path,omitempty"`
 	IsOffline bool   `protobuf:"varint,2,opt,name=is_offline,json=isOffline,proto3" json:"is_offline,omitempty"`
@@ -635,7 +635,7 @@ func (*DiskReport) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *DiskReport) GetDiskId() uint32 {
+func (x *DiskReport) GetDiskId() DiskID {
 	if x != nil {
 		return x.DiskId
 	}
@@ -728,7 +728,7 @@ func (x *DiskReport) GetClass() DiskClass {
 
 type GroupReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	GroupId GroupID                `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	Term    uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// Every replica in the Raft configuration, learners included.
 	ReplicaIds []uint64 `protobuf:"varint,3,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
@@ -778,7 +778,7 @@ func (*GroupReport) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *GroupReport) GetGroupId() uint32 {
+func (x *GroupReport) GetGroupId() GroupID {
 	if x != nil {
 		return x.GroupId
 	}
@@ -1108,7 +1108,7 @@ func (x *CreateBucketRequest) GetVersioning() Versioning {
 // UpdateBucketRequest changes the settings that are present.
 type UpdateBucketRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	BucketId uint32                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	BucketId BucketID               `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	// A bucket that has changed after this epoch is not changed again, which stops a delayed duplicate.
 	KnownEpoch           uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	IsRangeGuardDisabled *bool  `protobuf:"varint,3,opt,name=is_range_guard_disabled,json=isRangeGuardDisabled,proto3,oneof" json:"is_range_guard_disabled,omitempty"`
@@ -1150,7 +1150,7 @@ func (*UpdateBucketRequest) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *UpdateBucketRequest) GetBucketId() uint32 {
+func (x *UpdateBucketRequest) GetBucketId() BucketID {
 	if x != nil {
 		return x.BucketId
 	}
@@ -1194,7 +1194,7 @@ func (x *UpdateBucketRequest) GetVersioning() Versioning {
 
 type DeleteBucketRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	BucketId uint32                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	BucketId BucketID               `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	// Optional, as in CreateBucketRequest. A deletion that was refused later is not started again.
 	KnownEpoch    uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1231,7 +1231,7 @@ func (*DeleteBucketRequest) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *DeleteBucketRequest) GetBucketId() uint32 {
+func (x *DeleteBucketRequest) GetBucketId() BucketID {
 	if x != nil {
 		return x.BucketId
 	}
@@ -1407,7 +1407,7 @@ func (x *DrainNodeRequest) GetIsForced() bool {
 
 type DrainDiskRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	DiskId uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId DiskID                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// Both as in DrainNodeRequest.
 	KnownEpoch    uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	IsForced      bool   `protobuf:"varint,3,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
@@ -1445,7 +1445,7 @@ func (*DrainDiskRequest) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *DrainDiskRequest) GetDiskId() uint32 {
+func (x *DrainDiskRequest) GetDiskId() DiskID {
 	if x != nil {
 		return x.DiskId
 	}
@@ -1470,7 +1470,7 @@ func (x *DrainDiskRequest) GetIsForced() bool {
 type CancelDrainRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	NodeName string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
-	DiskId   uint32                 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId   DiskID                 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// A drain that started after this epoch is not cancelled.
 	KnownEpoch    uint64 `protobuf:"varint,3,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1514,7 +1514,7 @@ func (x *CancelDrainRequest) GetNodeName() string {
 	return ""
 }
 
-func (x *CancelDrainRequest) GetDiskId() uint32 {
+func (x *CancelDrainRequest) GetDiskId() DiskID {
 	if x != nil {
 		return x.DiskId
 	}
@@ -1530,7 +1530,7 @@ func (x *CancelDrainRequest) GetKnownEpoch() uint64 {
 
 type SetMaintenanceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	NodeIds []uint32               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	NodeIds []NodeID               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	// 0 ends the maintenance.
 	DurationMs uint64 `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
 	// A node with a later maintenance_epoch is not changed, so a delayed duplicate has no effect.
@@ -1571,7 +1571,7 @@ func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
-func (x *SetMaintenanceRequest) GetNodeIds() []uint32 {
+func (x *SetMaintenanceRequest) GetNodeIds() []NodeID {
 	if x != nil {
 		return x.NodeIds
 	}
@@ -2062,7 +2062,7 @@ func (x *ClientSample) GetGetP99Us() uint64 {
 
 type NodeStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	NodeId NodeID                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// At most the time since the control leader was elected.
 	HeartbeatAgeMs uint64        `protobuf:"varint,2,opt,name=heartbeat_age_ms,json=heartbeatAgeMs,proto3" json:"heartbeat_age_ms,omitempty"`
 	Disks          []*DiskReport `protobuf:"bytes,3,rep,name=disks,proto3" json:"disks,omitempty"`
@@ -2110,7 +2110,7 @@ func (*NodeStatus) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
-func (x *NodeStatus) GetNodeId() uint32 {
+func (x *NodeStatus) GetNodeId() NodeID {
 	if x != nil {
 		return x.NodeId
 	}
@@ -2182,9 +2182,9 @@ func (x *NodeStatus) GetMetadataSpace() *MetadataSpace {
 
 type GroupStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	GroupId GroupID                `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// 0 if no leader has reported recently.
-	LeaderNodeId      uint32       `protobuf:"varint,2,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	LeaderNodeId      NodeID       `protobuf:"varint,2,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	Report            *GroupReport `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
 	IsUnderReplicated bool         `protobuf:"varint,4,opt,name=is_under_replicated,json=isUnderReplicated,proto3" json:"is_under_replicated,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -2221,14 +2221,14 @@ func (*GroupStatus) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
-func (x *GroupStatus) GetGroupId() uint32 {
+func (x *GroupStatus) GetGroupId() GroupID {
 	if x != nil {
 		return x.GroupId
 	}
 	return 0
 }
 
-func (x *GroupStatus) GetLeaderNodeId() uint32 {
+func (x *GroupStatus) GetLeaderNodeId() NodeID {
 	if x != nil {
 		return x.LeaderNodeId
 	}

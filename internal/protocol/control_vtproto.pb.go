@@ -74,7 +74,7 @@ func (m *RegisterNodeResponse) CloneVT() *RegisterNodeResponse {
 	r.StartId = m.StartId
 	r.MissingMountPoint = m.MissingMountPoint
 	if rhs := m.DiskIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]DiskID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DiskIds = tmpContainer
 	}
@@ -521,7 +521,7 @@ func (m *SetMaintenanceRequest) CloneVT() *SetMaintenanceRequest {
 	r.KnownEpoch = m.KnownEpoch
 	r.IsForced = m.IsForced
 	if rhs := m.NodeIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]NodeID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.NodeIds = tmpContainer
 	}
@@ -5151,14 +5151,14 @@ func (m *RegisterNodeResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NodeId |= uint32(b&0x7F) << shift
+				m.NodeId |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 2:
 			if wireType == 0 {
-				var v uint32
+				var v DiskID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -5168,7 +5168,7 @@ func (m *RegisterNodeResponse) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= DiskID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -5209,10 +5209,10 @@ func (m *RegisterNodeResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.DiskIds) == 0 {
-					m.DiskIds = make([]uint32, 0, elementCount)
+					m.DiskIds = make([]DiskID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v DiskID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -5222,7 +5222,7 @@ func (m *RegisterNodeResponse) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= DiskID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -5438,7 +5438,7 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NodeId |= uint32(b&0x7F) << shift
+				m.NodeId |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5960,7 +5960,7 @@ func (m *Divergence) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.GroupId |= uint32(b&0x7F) << shift
+				m.GroupId |= GroupID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5979,7 +5979,7 @@ func (m *Divergence) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OtherNodeId |= uint32(b&0x7F) << shift
+				m.OtherNodeId |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6153,7 +6153,7 @@ func (m *DiskReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskId |= uint32(b&0x7F) << shift
+				m.DiskId |= DiskID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6478,7 +6478,7 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.GroupId |= uint32(b&0x7F) << shift
+				m.GroupId |= GroupID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7650,7 +7650,7 @@ func (m *UpdateBucketRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BucketId |= uint32(b&0x7F) << shift
+				m.BucketId |= BucketID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7836,7 +7836,7 @@ func (m *DeleteBucketRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BucketId |= uint32(b&0x7F) << shift
+				m.BucketId |= BucketID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8236,7 +8236,7 @@ func (m *DrainDiskRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskId |= uint32(b&0x7F) << shift
+				m.DiskId |= DiskID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8377,7 +8377,7 @@ func (m *CancelDrainRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskId |= uint32(b&0x7F) << shift
+				m.DiskId |= DiskID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8454,7 +8454,7 @@ func (m *SetMaintenanceRequest) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType == 0 {
-				var v uint32
+				var v NodeID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -8464,7 +8464,7 @@ func (m *SetMaintenanceRequest) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= NodeID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -8505,10 +8505,10 @@ func (m *SetMaintenanceRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.NodeIds) == 0 {
-					m.NodeIds = make([]uint32, 0, elementCount)
+					m.NodeIds = make([]NodeID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v NodeID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -8518,7 +8518,7 @@ func (m *SetMaintenanceRequest) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= NodeID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -9567,7 +9567,7 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NodeId |= uint32(b&0x7F) << shift
+				m.NodeId |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9901,7 +9901,7 @@ func (m *GroupStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.GroupId |= uint32(b&0x7F) << shift
+				m.GroupId |= GroupID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9920,7 +9920,7 @@ func (m *GroupStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LeaderNodeId |= uint32(b&0x7F) << shift
+				m.LeaderNodeId |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

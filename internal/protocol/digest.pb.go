@@ -77,7 +77,7 @@ func (ShardComparison_Result) EnumDescriptor() ([]byte, []int) {
 // the shards reference on it. Needs Revision1.
 type CompareDigestsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	DiskId        uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId        DiskID                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	FirstUnixMs   int64                  `protobuf:"varint,2,opt,name=first_unix_ms,json=firstUnixMs,proto3" json:"first_unix_ms,omitempty"`
 	EndUnixMs     int64                  `protobuf:"varint,3,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
 	Shards        []*ShardDigest         `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
@@ -115,7 +115,7 @@ func (*CompareDigestsRequest) Descriptor() ([]byte, []int) {
 	return file_digest_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *CompareDigestsRequest) GetDiskId() uint32 {
+func (x *CompareDigestsRequest) GetDiskId() DiskID {
 	if x != nil {
 		return x.DiskId
 	}
@@ -146,7 +146,7 @@ func (x *CompareDigestsRequest) GetShards() []*ShardDigest {
 // ShardDigest describes the stored fragments of one shard.
 type ShardDigest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	ShardId uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	ShardId ShardID                `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	// The fields of protocol.Digest.
 	FragmentCount uint64 `protobuf:"varint,2,opt,name=fragment_count,json=fragmentCount,proto3" json:"fragment_count,omitempty"`
 	Sum           uint64 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
@@ -187,7 +187,7 @@ func (*ShardDigest) Descriptor() ([]byte, []int) {
 	return file_digest_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *ShardDigest) GetShardId() uint32 {
+func (x *ShardDigest) GetShardId() ShardID {
 	if x != nil {
 		return x.ShardId
 	}
@@ -277,7 +277,7 @@ func (x *CompareDigestsResponse) GetRedirects() []*Redirect {
 
 type ShardComparison struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	ShardId uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	ShardId ShardID                `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	Result  ShardComparison_Result `protobuf:"varint,2,opt,name=result,proto3,enum=cpstore.ShardComparison_Result" json:"result,omitempty"`
 	// Indexes of the fingerprints that the shard does not reference. This is no verdict, and authorizes no delete.
 	UnreferencedIndexes []uint32 `protobuf:"varint,3,rep,packed,name=unreferenced_indexes,json=unreferencedIndexes,proto3" json:"unreferenced_indexes,omitempty"`
@@ -315,7 +315,7 @@ func (*ShardComparison) Descriptor() ([]byte, []int) {
 	return file_digest_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *ShardComparison) GetShardId() uint32 {
+func (x *ShardComparison) GetShardId() ShardID {
 	if x != nil {
 		return x.ShardId
 	}

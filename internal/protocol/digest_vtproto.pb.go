@@ -695,7 +695,7 @@ func (m *CompareDigestsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskId |= uint32(b&0x7F) << shift
+				m.DiskId |= DiskID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -837,7 +837,7 @@ func (m *ShardDigest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ShardId |= uint32(b&0x7F) << shift
+				m.ShardId |= ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1183,7 +1183,7 @@ func (m *ShardComparison) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ShardId |= uint32(b&0x7F) << shift
+				m.ShardId |= ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

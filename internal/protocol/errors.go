@@ -11,7 +11,7 @@ func Errorf(code Code, format string, arguments ...any) *Error {
 }
 
 // NewNotLeaderError redirects a request for groupID to leaderNodeID, which is 0 if no leader is known.
-func NewNotLeaderError(groupID, leaderNodeID uint32) error {
+func NewNotLeaderError(groupID GroupID, leaderNodeID NodeID) error {
 	group := "the control group"
 	if groupID != ControlGroupID {
 		group = fmt.Sprint("shard ", groupID)

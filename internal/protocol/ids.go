@@ -20,16 +20,16 @@ const (
 )
 
 // ControlGroupID is the Raft group that holds the cluster map. Shards are groups 0 to shard_count-1.
-const ControlGroupID uint32 = math.MaxUint32
+const ControlGroupID GroupID = math.MaxUint32
 
 // HashKey returns the hash that selects a key's shard.
-func HashKey(bucketID uint32, key string) uint32 {
+func HashKey(bucketID BucketID, key string) uint32 {
 	return uint32(xxh3.HashStringSeed(key, uint64(bucketID)))
 }
 
 // ComputeShardID returns the shard that owns a key.
-func ComputeShardID(bucketID uint32, key string, shardCount uint32) uint32 {
-	return HashKey(bucketID, key) % shardCount
+func ComputeShardID(bucketID BucketID, key string, shardCount uint32) ShardID {
+	return ShardID(HashKey(bucketID, key) % shardCount)
 }
 
 // AttemptID identifies one staging of one stripe. It holds, big-endian, the
@@ -38,10 +38,10 @@ func ComputeShardID(bucketID uint32, key string, shardCount uint32) uint32 {
 type AttemptID [AttemptIDSize]byte
 
 // NewAttemptID returns a unique attempt ID for the key with the given HashKey.
-func NewAttemptID(bucketID, keyHash uint32, now time.Time) AttemptID {
+func NewAttemptID(bucketID BucketID, keyHash uint32, now time.Time) AttemptID {
 	var id AttemptID
 	binary.BigEndian.PutUint64(id[:], uint64(now.UnixMilli())<<16)
-	binary.BigEndian.PutUint32(id[6:], bucketID)
+	binary.BigEndian.PutUint32(id[6:], uint32(bucketID))
 	binary.BigEndian.PutUint32(id[10:], keyHash)
 	rand.Read(id[14:])
 	return id
@@ -59,13 +59,13 @@ func ParseAttemptID(encoded []byte) (AttemptID, error) {
 func (id AttemptID) UnixMilli() int64 { return int64(binary.BigEndian.Uint64(id[:]) >> 16) }
 
 // BucketID returns the bucket that the attempt was created for.
-func (id AttemptID) BucketID() uint32 { return binary.BigEndian.Uint32(id[6:]) }
+func (id AttemptID) BucketID() BucketID { return BucketID(binary.BigEndian.Uint32(id[6:])) }
 
 // KeyHash returns the HashKey of the key that the attempt was created for.
 func (id AttemptID) KeyHash() uint32 { return binary.BigEndian.Uint32(id[10:]) }
 
 // ShardID returns the shard that decides the attempt.
-func (id AttemptID) ShardID(shardCount uint32) uint32 { return id.KeyHash() % shardCount }
+func (id AttemptID) ShardID(shardCount uint32) ShardID { return ShardID(id.KeyHash() % shardCount) }
 
 func (id AttemptID) String() string { return hex.EncodeToString(id[:]) }
 
@@ -143,7 +143,9 @@ func ParseUUIDv7Time(id []byte) (int64, bool) {
 }
 
 // NewReplicaID returns the Raft ID of a replica on a node. sequence must be new for the group.
-func NewReplicaID(nodeID, sequence uint32) uint64 { return uint64(nodeID)<<32 | uint64(sequence) }
+func NewReplicaID(nodeID NodeID, sequence uint32) uint64 {
+	return uint64(nodeID)<<32 | uint64(sequence)
+}
 
 // NodeID returns the node that hosts the replica.
-func (r *Replica) NodeID() uint32 { return uint32(r.Id >> 32) }
+func (r *Replica) NodeID() NodeID { return NodeID(r.Id >> 32) }

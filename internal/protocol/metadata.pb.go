@@ -76,7 +76,7 @@ func (Verdict) EnumDescriptor() ([]byte, []int) {
 
 type ProposeRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	ShardId uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	ShardId ShardID                `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	Command *Command               `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	// If set, a commit moves this reader's session of the key to the new version.
 	ReaderId uint64 `protobuf:"fixed64,3,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
@@ -116,7 +116,7 @@ func (*ProposeRequest) Descriptor() ([]byte, []int) {
 	return file_metadata_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *ProposeRequest) GetShardId() uint32 {
+func (x *ProposeRequest) GetShardId() ShardID {
 	if x != nil {
 		return x.ShardId
 	}
@@ -151,7 +151,7 @@ type ReadSession struct {
 	Version          uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	ContentHash      uint64                 `protobuf:"fixed64,3,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
 	RemainingSeconds uint32                 `protobuf:"varint,4,opt,name=remaining_seconds,json=remainingSeconds,proto3" json:"remaining_seconds,omitempty"`
-	ShardId          uint32                 `protobuf:"varint,5,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	ShardId          ShardID                `protobuf:"varint,5,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	IsHighPriority   bool                   `protobuf:"varint,6,opt,name=is_high_priority,json=isHighPriority,proto3" json:"is_high_priority,omitempty"`
 	Crc64            uint64                 `protobuf:"fixed64,7,opt,name=crc64,proto3" json:"crc64,omitempty"`
 	FollowsListings  bool                   `protobuf:"varint,8,opt,name=follows_listings,json=followsListings,proto3" json:"follows_listings,omitempty"`
@@ -217,7 +217,7 @@ func (x *ReadSession) GetRemainingSeconds() uint32 {
 	return 0
 }
 
-func (x *ReadSession) GetShardId() uint32 {
+func (x *ReadSession) GetShardId() ShardID {
 	if x != nil {
 		return x.ShardId
 	}
@@ -292,8 +292,8 @@ func (x *CopyReadSessionsRequest) GetSessions() []*ReadSession {
 // Redirect names a requested shard that the server did not answer for.
 type Redirect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardId       uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	LeaderNodeId  uint32                 `protobuf:"varint,2,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	ShardId       ShardID                `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	LeaderNodeId  NodeID                 `protobuf:"varint,2,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,14 +328,14 @@ func (*Redirect) Descriptor() ([]byte, []int) {
 	return file_metadata_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Redirect) GetShardId() uint32 {
+func (x *Redirect) GetShardId() ShardID {
 	if x != nil {
 		return x.ShardId
 	}
 	return 0
 }
 
-func (x *Redirect) GetLeaderNodeId() uint32 {
+func (x *Redirect) GetLeaderNodeId() NodeID {
 	if x != nil {
 		return x.LeaderNodeId
 	}
@@ -345,8 +345,8 @@ func (x *Redirect) GetLeaderNodeId() uint32 {
 // ListObjectsRequest lists the merge of several shards, in byte order.
 type ListObjectsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	ShardIds []uint32               `protobuf:"varint,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
-	BucketId uint32                 `protobuf:"varint,2,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	ShardIds []ShardID              `protobuf:"varint,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	BucketId BucketID               `protobuf:"varint,2,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Prefix   string                 `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Inclusive lower bound on keys. Not necessarily UTF-8.
 	Start     []byte `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
@@ -397,14 +397,14 @@ func (*ListObjectsRequest) Descriptor() ([]byte, []int) {
 	return file_metadata_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *ListObjectsRequest) GetShardIds() []uint32 {
+func (x *ListObjectsRequest) GetShardIds() []ShardID {
 	if x != nil {
 		return x.ShardIds
 	}
 	return nil
 }
 
-func (x *ListObjectsRequest) GetBucketId() uint32 {
+func (x *ListObjectsRequest) GetBucketId() BucketID {
 	if x != nil {
 		return x.BucketId
 	}
@@ -624,9 +624,9 @@ func (x *ListObjectsResponse) GetRedirects() []*Redirect {
 
 type GetBucketUsageRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	ShardIds []uint32               `protobuf:"varint,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	ShardIds []ShardID              `protobuf:"varint,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
 	// At most MaxListEntries.
-	BucketIds     []uint32 `protobuf:"varint,2,rep,packed,name=bucket_ids,json=bucketIds,proto3" json:"bucket_ids,omitempty"`
+	BucketIds     []BucketID `protobuf:"varint,2,rep,packed,name=bucket_ids,json=bucketIds,proto3" json:"bucket_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,14 +661,14 @@ func (*GetBucketUsageRequest) Descriptor() ([]byte, []int) {
 	return file_metadata_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *GetBucketUsageRequest) GetShardIds() []uint32 {
+func (x *GetBucketUsageRequest) GetShardIds() []ShardID {
 	if x != nil {
 		return x.ShardIds
 	}
 	return nil
 }
 
-func (x *GetBucketUsageRequest) GetBucketIds() []uint32 {
+func (x *GetBucketUsageRequest) GetBucketIds() []BucketID {
 	if x != nil {
 		return x.BucketIds
 	}
@@ -808,8 +808,8 @@ func (x *BucketUsage) GetDeleteMarkerCount() uint64 {
 // ListUploadsRequest lists multipart uploads in (key, upload ID) order.
 type ListUploadsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	ShardIds []uint32               `protobuf:"varint,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
-	BucketId uint32                 `protobuf:"varint,2,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	ShardIds []ShardID              `protobuf:"varint,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	BucketId BucketID               `protobuf:"varint,2,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Prefix   string                 `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Exclusive lower bound. An empty after_upload_id skips every upload of after_key.
 	AfterKey      string `protobuf:"bytes,4,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
@@ -851,14 +851,14 @@ func (*ListUploadsRequest) Descriptor() ([]byte, []int) {
 	return file_metadata_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *ListUploadsRequest) GetShardIds() []uint32 {
+func (x *ListUploadsRequest) GetShardIds() []ShardID {
 	if x != nil {
 		return x.ShardIds
 	}
 	return nil
 }
 
-func (x *ListUploadsRequest) GetBucketId() uint32 {
+func (x *ListUploadsRequest) GetBucketId() BucketID {
 	if x != nil {
 		return x.BucketId
 	}
@@ -962,7 +962,7 @@ func (x *ListUploadsResponse) GetRedirects() []*Redirect {
 
 type ListPartsRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
-	BucketId    uint32                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	BucketId    BucketID               `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Key         string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	UploadId    []byte                 `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	AfterNumber uint32                 `protobuf:"varint,4,opt,name=after_number,json=afterNumber,proto3" json:"after_number,omitempty"`
@@ -1002,7 +1002,7 @@ func (*ListPartsRequest) Descriptor() ([]byte, []int) {
 	return file_metadata_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *ListPartsRequest) GetBucketId() uint32 {
+func (x *ListPartsRequest) GetBucketId() BucketID {
 	if x != nil {
 		return x.BucketId
 	}
@@ -1101,7 +1101,7 @@ func (x *ListPartsResponse) GetIsTruncated() bool {
 // OUTCOME_KIND_UNRECORDED proves nothing.
 type GetOutcomeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	BucketId      uint32                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	BucketId      BucketID               `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Write         *Write                 `protobuf:"bytes,3,opt,name=write,proto3" json:"write,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1138,7 +1138,7 @@ func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
 	return file_metadata_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *GetOutcomeRequest) GetBucketId() uint32 {
+func (x *GetOutcomeRequest) GetBucketId() BucketID {
 	if x != nil {
 		return x.BucketId
 	}
@@ -1162,7 +1162,7 @@ func (x *GetOutcomeRequest) GetWrite() *Write {
 // GetVerdictsRequest asks what became of fragments on one disk. They may belong to several shards.
 type GetVerdictsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	DiskId uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId DiskID                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// Concatenated fragment IDs.
 	FragmentIds []byte `protobuf:"bytes,2,opt,name=fragment_ids,json=fragmentIds,proto3" json:"fragment_ids,omitempty"`
 	// Must equal Disk.store_id, so that a cluster issues verdicts only for the disks that it has admitted.
@@ -1201,7 +1201,7 @@ func (*GetVerdictsRequest) Descriptor() ([]byte, []int) {
 	return file_metadata_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *GetVerdictsRequest) GetDiskId() uint32 {
+func (x *GetVerdictsRequest) GetDiskId() DiskID {
 	if x != nil {
 		return x.DiskId
 	}
@@ -1279,7 +1279,7 @@ func (x *GetVerdictsResponse) GetRedirects() []*Redirect {
 // corrupt. The leader checks them before it repairs anything.
 type ReportFragmentsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	DiskId        uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId        DiskID                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	FragmentIds   []byte                 `protobuf:"bytes,2,opt,name=fragment_ids,json=fragmentIds,proto3" json:"fragment_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1315,7 +1315,7 @@ func (*ReportFragmentsRequest) Descriptor() ([]byte, []int) {
 	return file_metadata_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *ReportFragmentsRequest) GetDiskId() uint32 {
+func (x *ReportFragmentsRequest) GetDiskId() DiskID {
 	if x != nil {
 		return x.DiskId
 	}
@@ -1379,7 +1379,7 @@ func (x *ProvisionalStripes) GetStripes() []*Stripe {
 // ForwardLookupsRequest holds lookups of one shard that clients sent to another metadata server.
 type ForwardLookupsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardId       uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	ShardId       ShardID                `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	Lookups       []*ForwardedLookup     `protobuf:"bytes,2,rep,name=lookups,proto3" json:"lookups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1415,7 +1415,7 @@ func (*ForwardLookupsRequest) Descriptor() ([]byte, []int) {
 	return file_metadata_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *ForwardLookupsRequest) GetShardId() uint32 {
+func (x *ForwardLookupsRequest) GetShardId() ShardID {
 	if x != nil {
 		return x.ShardId
 	}
@@ -1591,7 +1591,7 @@ func (x *LookupResult) GetError() *Error {
 
 type GetRequestRateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	LeaderNodeId  uint32                 `protobuf:"varint,1,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	LeaderNodeId  NodeID                 `protobuf:"varint,1,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1626,7 +1626,7 @@ func (*GetRequestRateRequest) Descriptor() ([]byte, []int) {
 	return file_metadata_proto_rawDescGZIP(), []int{23}
 }
 
-func (x *GetRequestRateRequest) GetLeaderNodeId() uint32 {
+func (x *GetRequestRateRequest) GetLeaderNodeId() NodeID {
 	if x != nil {
 		return x.LeaderNodeId
 	}

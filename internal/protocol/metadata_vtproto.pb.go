@@ -120,7 +120,7 @@ func (m *ListObjectsRequest) CloneVT() *ListObjectsRequest {
 	r.EndSequence = m.EndSequence
 	r.IsExactKey = m.IsExactKey
 	if rhs := m.ShardIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]ShardID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ShardIds = tmpContainer
 	}
@@ -199,12 +199,12 @@ func (m *GetBucketUsageRequest) CloneVT() *GetBucketUsageRequest {
 	}
 	r := new(GetBucketUsageRequest)
 	if rhs := m.ShardIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]ShardID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ShardIds = tmpContainer
 	}
 	if rhs := m.BucketIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]BucketID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.BucketIds = tmpContainer
 	}
@@ -281,7 +281,7 @@ func (m *ListUploadsRequest) CloneVT() *ListUploadsRequest {
 	r.Limit = m.Limit
 	r.IncludesPuts = m.IncludesPuts
 	if rhs := m.ShardIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]ShardID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ShardIds = tmpContainer
 	}
@@ -3686,7 +3686,7 @@ func (m *ProposeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ShardId |= uint32(b&0x7F) << shift
+				m.ShardId |= ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3892,7 +3892,7 @@ func (m *ReadSession) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ShardId |= uint32(b&0x7F) << shift
+				m.ShardId |= ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4097,7 +4097,7 @@ func (m *Redirect) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ShardId |= uint32(b&0x7F) << shift
+				m.ShardId |= ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4116,7 +4116,7 @@ func (m *Redirect) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LeaderNodeId |= uint32(b&0x7F) << shift
+				m.LeaderNodeId |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4174,7 +4174,7 @@ func (m *ListObjectsRequest) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType == 0 {
-				var v uint32
+				var v ShardID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -4184,7 +4184,7 @@ func (m *ListObjectsRequest) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= ShardID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -4225,10 +4225,10 @@ func (m *ListObjectsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.ShardIds) == 0 {
-					m.ShardIds = make([]uint32, 0, elementCount)
+					m.ShardIds = make([]ShardID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v ShardID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -4238,7 +4238,7 @@ func (m *ListObjectsRequest) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= ShardID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -4262,7 +4262,7 @@ func (m *ListObjectsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BucketId |= uint32(b&0x7F) << shift
+				m.BucketId |= BucketID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4861,7 +4861,7 @@ func (m *GetBucketUsageRequest) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType == 0 {
-				var v uint32
+				var v ShardID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -4871,7 +4871,7 @@ func (m *GetBucketUsageRequest) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= ShardID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -4912,10 +4912,10 @@ func (m *GetBucketUsageRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.ShardIds) == 0 {
-					m.ShardIds = make([]uint32, 0, elementCount)
+					m.ShardIds = make([]ShardID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v ShardID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -4925,7 +4925,7 @@ func (m *GetBucketUsageRequest) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= ShardID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -4937,7 +4937,7 @@ func (m *GetBucketUsageRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType == 0 {
-				var v uint32
+				var v BucketID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -4947,7 +4947,7 @@ func (m *GetBucketUsageRequest) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= BucketID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -4988,10 +4988,10 @@ func (m *GetBucketUsageRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.BucketIds) == 0 {
-					m.BucketIds = make([]uint32, 0, elementCount)
+					m.BucketIds = make([]BucketID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v BucketID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -5001,7 +5001,7 @@ func (m *GetBucketUsageRequest) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= BucketID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -5329,7 +5329,7 @@ func (m *ListUploadsRequest) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType == 0 {
-				var v uint32
+				var v ShardID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -5339,7 +5339,7 @@ func (m *ListUploadsRequest) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= ShardID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -5380,10 +5380,10 @@ func (m *ListUploadsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.ShardIds) == 0 {
-					m.ShardIds = make([]uint32, 0, elementCount)
+					m.ShardIds = make([]ShardID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v ShardID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -5393,7 +5393,7 @@ func (m *ListUploadsRequest) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= ShardID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -5417,7 +5417,7 @@ func (m *ListUploadsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BucketId |= uint32(b&0x7F) << shift
+				m.BucketId |= BucketID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5763,7 +5763,7 @@ func (m *ListPartsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BucketId |= uint32(b&0x7F) << shift
+				m.BucketId |= BucketID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6078,7 +6078,7 @@ func (m *GetOutcomeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BucketId |= uint32(b&0x7F) << shift
+				m.BucketId |= BucketID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6216,7 +6216,7 @@ func (m *GetVerdictsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskId |= uint32(b&0x7F) << shift
+				m.DiskId |= DiskID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6449,7 +6449,7 @@ func (m *ReportFragmentsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskId |= uint32(b&0x7F) << shift
+				m.DiskId |= DiskID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6638,7 +6638,7 @@ func (m *ForwardLookupsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ShardId |= uint32(b&0x7F) << shift
+				m.ShardId |= ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7088,7 +7088,7 @@ func (m *GetRequestRateRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LeaderNodeId |= uint32(b&0x7F) << shift
+				m.LeaderNodeId |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -82,7 +82,7 @@ type Stripe struct {
 	Size              uint32 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	DataFragmentCount uint32 `protobuf:"varint,3,opt,name=data_fragment_count,json=dataFragmentCount,proto3" json:"data_fragment_count,omitempty"`
 	// Indexed by fragment.
-	DiskIds []uint32 `protobuf:"varint,4,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	DiskIds []DiskID `protobuf:"varint,4,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
 	// Indexed by fragment: the checksum of its block checksum table.
 	Checksums []uint64 `protobuf:"fixed64,5,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
 	// Fragments that repair stored under another attempt ID. Clients never set it.
@@ -144,7 +144,7 @@ func (x *Stripe) GetDataFragmentCount() uint32 {
 	return 0
 }
 
-func (x *Stripe) GetDiskIds() []uint32 {
+func (x *Stripe) GetDiskIds() []DiskID {
 	if x != nil {
 		return x.DiskIds
 	}

@@ -34,7 +34,7 @@ func (m *Stripe) CloneVT() *Stripe {
 		r.AttemptId = tmpBytes
 	}
 	if rhs := m.DiskIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]DiskID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DiskIds = tmpContainer
 	}
@@ -1880,7 +1880,7 @@ func (m *Stripe) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType == 0 {
-				var v uint32
+				var v DiskID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -1890,7 +1890,7 @@ func (m *Stripe) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= DiskID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -1931,10 +1931,10 @@ func (m *Stripe) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.DiskIds) == 0 {
-					m.DiskIds = make([]uint32, 0, elementCount)
+					m.DiskIds = make([]DiskID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v DiskID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -1944,7 +1944,7 @@ func (m *Stripe) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= DiskID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}

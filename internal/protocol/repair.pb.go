@@ -24,7 +24,7 @@ const (
 // CheckShardRequest checks one page of a shard's stripes or objects against the storage servers.
 type CheckShardRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	ShardId uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	ShardId ShardID                `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	Cursor  []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Also read and verify each fragment's data.
 	VerifyData    bool `protobuf:"varint,3,opt,name=verify_data,json=verifyData,proto3" json:"verify_data,omitempty"`
@@ -62,7 +62,7 @@ func (*CheckShardRequest) Descriptor() ([]byte, []int) {
 	return file_repair_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *CheckShardRequest) GetShardId() uint32 {
+func (x *CheckShardRequest) GetShardId() ShardID {
 	if x != nil {
 		return x.ShardId
 	}
@@ -180,7 +180,7 @@ type RepairReport struct {
 	RepairedFragmentCount uint64 `protobuf:"varint,3,opt,name=repaired_fragment_count,json=repairedFragmentCount,proto3" json:"repaired_fragment_count,omitempty"`
 	RepairedBytes         uint64 `protobuf:"varint,4,opt,name=repaired_bytes,json=repairedBytes,proto3" json:"repaired_bytes,omitempty"`
 	// Draining disks that the shard has fenced and no longer references.
-	DrainedDiskIds []uint32 `protobuf:"varint,5,rep,packed,name=drained_disk_ids,json=drainedDiskIds,proto3" json:"drained_disk_ids,omitempty"`
+	DrainedDiskIds []DiskID `protobuf:"varint,5,rep,packed,name=drained_disk_ids,json=drainedDiskIds,proto3" json:"drained_disk_ids,omitempty"`
 	// The stripe counts may be too low: no scan has ended since the election or the latest failure.
 	IsCountIncomplete bool `protobuf:"varint,6,opt,name=is_count_incomplete,json=isCountIncomplete,proto3" json:"is_count_incomplete,omitempty"`
 	// View.HashUnreachableDisks of the map that the stripes were counted with. 0 from a server of revision 0.
@@ -192,7 +192,7 @@ type RepairReport struct {
 	// The epoch of the map that drained_disk_ids is based on.
 	CountEpoch uint64 `protobuf:"varint,10,opt,name=count_epoch,json=countEpoch,proto3" json:"count_epoch,omitempty"`
 	// The fragments that have yet to leave each draining disk, by disk ID. v0.2.0 sends no entry.
-	UnmovedFragmentCounts map[uint32]uint64 `protobuf:"bytes,11,rep,name=unmoved_fragment_counts,json=unmovedFragmentCounts,proto3" json:"unmoved_fragment_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	UnmovedCountsByDiskId map[DiskID]uint64 `protobuf:"bytes,11,rep,name=unmoved_counts_by_disk_id,json=unmovedCountsByDiskId,proto3" json:"unmoved_counts_by_disk_id,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -255,7 +255,7 @@ func (x *RepairReport) GetRepairedBytes() uint64 {
 	return 0
 }
 
-func (x *RepairReport) GetDrainedDiskIds() []uint32 {
+func (x *RepairReport) GetDrainedDiskIds() []DiskID {
 	if x != nil {
 		return x.DrainedDiskIds
 	}
@@ -297,9 +297,9 @@ func (x *RepairReport) GetCountEpoch() uint64 {
 	return 0
 }
 
-func (x *RepairReport) GetUnmovedFragmentCounts() map[uint32]uint64 {
+func (x *RepairReport) GetUnmovedCountsByDiskId() map[DiskID]uint64 {
 	if x != nil {
-		return x.UnmovedFragmentCounts
+		return x.UnmovedCountsByDiskId
 	}
 	return nil
 }
@@ -320,7 +320,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x17unreadable_object_count\x18\x03 \x01(\x04R\x15unreadableObjectCount\x12-\n" +
 	"\x12unreadable_objects\x18\x04 \x03(\tR\x11unreadableObjects\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x120\n" +
-	"\x14index_mismatch_count\x18( \x01(\x04R\x12indexMismatchCount\"\x8a\x05\n" +
+	"\x14index_mismatch_count\x18( \x01(\x04R\x12indexMismatchCount\"\x8c\x05\n" +
 	"\fRepairReport\x122\n" +
 	"\x15degraded_stripe_count\x18\x01 \x01(\x04R\x13degradedStripeCount\x126\n" +
 	"\x17unreadable_stripe_count\x18\x02 \x01(\x04R\x15unreadableStripeCount\x126\n" +
@@ -333,9 +333,9 @@ const file_repair_proto_rawDesc = "" +
 	"\x0fplacement_epoch\x18\t \x01(\x04R\x0eplacementEpoch\x12\x1f\n" +
 	"\vcount_epoch\x18\n" +
 	" \x01(\x04R\n" +
-	"countEpoch\x12h\n" +
-	"\x17unmoved_fragment_counts\x18\v \x03(\v20.cpstore.RepairReport.UnmovedFragmentCountsEntryR\x15unmovedFragmentCounts\x1aH\n" +
-	"\x1aUnmovedFragmentCountsEntry\x12\x10\n" +
+	"countEpoch\x12j\n" +
+	"\x19unmoved_counts_by_disk_id\x18\v \x03(\v20.cpstore.RepairReport.UnmovedCountsByDiskIdEntryR\x15unmovedCountsByDiskId\x1aH\n" +
+	"\x1aUnmovedCountsByDiskIdEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
@@ -356,10 +356,10 @@ var file_repair_proto_goTypes = []any{
 	(*CheckShardRequest)(nil),  // 0: cpstore.CheckShardRequest
 	(*CheckShardResponse)(nil), // 1: cpstore.CheckShardResponse
 	(*RepairReport)(nil),       // 2: cpstore.RepairReport
-	nil,                        // 3: cpstore.RepairReport.UnmovedFragmentCountsEntry
+	nil,                        // 3: cpstore.RepairReport.UnmovedCountsByDiskIdEntry
 }
 var file_repair_proto_depIdxs = []int32{
-	3, // 0: cpstore.RepairReport.unmoved_fragment_counts:type_name -> cpstore.RepairReport.UnmovedFragmentCountsEntry
+	3, // 0: cpstore.RepairReport.unmoved_counts_by_disk_id:type_name -> cpstore.RepairReport.UnmovedCountsByDiskIdEntry
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name

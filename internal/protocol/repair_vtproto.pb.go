@@ -88,16 +88,16 @@ func (m *RepairReport) CloneVT() *RepairReport {
 	r.PlacementEpoch = m.PlacementEpoch
 	r.CountEpoch = m.CountEpoch
 	if rhs := m.DrainedDiskIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]DiskID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DrainedDiskIds = tmpContainer
 	}
-	if rhs := m.UnmovedFragmentCounts; rhs != nil {
-		tmpContainer := make(map[uint32]uint64, len(rhs))
+	if rhs := m.UnmovedCountsByDiskId; rhs != nil {
+		tmpContainer := make(map[DiskID]uint64, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v
 		}
-		r.UnmovedFragmentCounts = tmpContainer
+		r.UnmovedCountsByDiskId = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -217,11 +217,11 @@ func (this *RepairReport) EqualVT(that *RepairReport) bool {
 	if this.CountEpoch != that.CountEpoch {
 		return false
 	}
-	if len(this.UnmovedFragmentCounts) != len(that.UnmovedFragmentCounts) {
+	if len(this.UnmovedCountsByDiskId) != len(that.UnmovedCountsByDiskId) {
 		return false
 	}
-	for i, vx := range this.UnmovedFragmentCounts {
-		vy, ok := that.UnmovedFragmentCounts[i]
+	for i, vx := range this.UnmovedCountsByDiskId {
+		vy, ok := that.UnmovedCountsByDiskId[i]
 		if !ok {
 			return false
 		}
@@ -395,9 +395,9 @@ func (m *RepairReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.UnmovedFragmentCounts) > 0 {
-		for k := range m.UnmovedFragmentCounts {
-			v := m.UnmovedFragmentCounts[k]
+	if len(m.UnmovedCountsByDiskId) > 0 {
+		for k := range m.UnmovedCountsByDiskId {
+			v := m.UnmovedCountsByDiskId[k]
 			baseI := i
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(v))
 			i--
@@ -581,8 +581,8 @@ func (m *RepairReport) SizeVT() (n int) {
 	if m.CountEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CountEpoch))
 	}
-	if len(m.UnmovedFragmentCounts) > 0 {
-		for k, v := range m.UnmovedFragmentCounts {
+	if len(m.UnmovedCountsByDiskId) > 0 {
+		for k, v := range m.UnmovedCountsByDiskId {
 			_ = k
 			_ = v
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
@@ -636,7 +636,7 @@ func (m *CheckShardRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ShardId |= uint32(b&0x7F) << shift
+				m.ShardId |= ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1017,7 +1017,7 @@ func (m *RepairReport) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType == 0 {
-				var v uint32
+				var v DiskID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -1027,7 +1027,7 @@ func (m *RepairReport) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= DiskID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -1068,10 +1068,10 @@ func (m *RepairReport) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.DrainedDiskIds) == 0 {
-					m.DrainedDiskIds = make([]uint32, 0, elementCount)
+					m.DrainedDiskIds = make([]DiskID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v DiskID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -1081,7 +1081,7 @@ func (m *RepairReport) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= DiskID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -1181,7 +1181,7 @@ func (m *RepairReport) UnmarshalVT(dAtA []byte) error {
 			}
 		case 11:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnmovedFragmentCounts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnmovedCountsByDiskId", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1208,10 +1208,10 @@ func (m *RepairReport) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.UnmovedFragmentCounts == nil {
-				m.UnmovedFragmentCounts = make(map[uint32]uint64)
+			if m.UnmovedCountsByDiskId == nil {
+				m.UnmovedCountsByDiskId = make(map[DiskID]uint64)
 			}
-			var mapkey uint32
+			var mapkey DiskID
 			var mapvalue uint64
 			for iNdEx < postIndex {
 				entryPreIndex := iNdEx
@@ -1241,7 +1241,7 @@ func (m *RepairReport) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						mapkey |= uint32(b&0x7F) << shift
+						mapkey |= DiskID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -1276,7 +1276,7 @@ func (m *RepairReport) UnmarshalVT(dAtA []byte) error {
 					iNdEx += skippy
 				}
 			}
-			m.UnmovedFragmentCounts[mapkey] = mapvalue
+			m.UnmovedCountsByDiskId[mapkey] = mapvalue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -341,7 +341,7 @@ type Error struct {
 	Code    Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=cpstore.Code" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// With NOT_LEADER: the node that probably leads, or 0.
-	LeaderNodeId uint32 `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	LeaderNodeId NodeID `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	// With a lookup's NOT_FOUND: as LookupResponse.route.
 	Route *LookupRoute `protobuf:"bytes,8,opt,name=route,proto3" json:"route,omitempty"`
 	// With UNAVAILABLE: the cluster has not formed, and message says why.
@@ -394,7 +394,7 @@ func (x *Error) GetMessage() string {
 	return ""
 }
 
-func (x *Error) GetLeaderNodeId() uint32 {
+func (x *Error) GetLeaderNodeId() NodeID {
 	if x != nil {
 		return x.LeaderNodeId
 	}
@@ -418,9 +418,9 @@ func (x *Error) GetIsClusterUnformed() bool {
 // LookupRoute tells clients where to send the lookups of a busy shard. It affects only performance.
 type LookupRoute struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
-	LeaderNodeId uint32                 `protobuf:"varint,1,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	LeaderNodeId NodeID                 `protobuf:"varint,1,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	// Each lookup goes to a random element. A metadata server, the leader included, may occur several times.
-	NodeIds       []uint32 `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	NodeIds       []NodeID `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,14 +455,14 @@ func (*LookupRoute) Descriptor() ([]byte, []int) {
 	return file_rpc_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *LookupRoute) GetLeaderNodeId() uint32 {
+func (x *LookupRoute) GetLeaderNodeId() NodeID {
 	if x != nil {
 		return x.LeaderNodeId
 	}
 	return 0
 }
 
-func (x *LookupRoute) GetNodeIds() []uint32 {
+func (x *LookupRoute) GetNodeIds() []NodeID {
 	if x != nil {
 		return x.NodeIds
 	}
@@ -473,7 +473,7 @@ func (x *LookupRoute) GetNodeIds() []uint32 {
 type Announcement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The groups that the server has begun to lead.
-	LedGroupIds   []uint32 `protobuf:"varint,1,rep,packed,name=led_group_ids,json=ledGroupIds,proto3" json:"led_group_ids,omitempty"`
+	LedGroupIds   []GroupID `protobuf:"varint,1,rep,packed,name=led_group_ids,json=ledGroupIds,proto3" json:"led_group_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,7 +508,7 @@ func (*Announcement) Descriptor() ([]byte, []int) {
 	return file_rpc_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Announcement) GetLedGroupIds() []uint32 {
+func (x *Announcement) GetLedGroupIds() []GroupID {
 	if x != nil {
 		return x.LedGroupIds
 	}

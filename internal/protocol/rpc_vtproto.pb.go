@@ -47,7 +47,7 @@ func (m *LookupRoute) CloneVT() *LookupRoute {
 	r := new(LookupRoute)
 	r.LeaderNodeId = m.LeaderNodeId
 	if rhs := m.NodeIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]NodeID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.NodeIds = tmpContainer
 	}
@@ -68,7 +68,7 @@ func (m *Announcement) CloneVT() *Announcement {
 	}
 	r := new(Announcement)
 	if rhs := m.LedGroupIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]GroupID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.LedGroupIds = tmpContainer
 	}
@@ -783,7 +783,7 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LeaderNodeId |= uint32(b&0x7F) << shift
+				m.LeaderNodeId |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -909,14 +909,14 @@ func (m *LookupRoute) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LeaderNodeId |= uint32(b&0x7F) << shift
+				m.LeaderNodeId |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 2:
 			if wireType == 0 {
-				var v uint32
+				var v NodeID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -926,7 +926,7 @@ func (m *LookupRoute) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= NodeID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -967,10 +967,10 @@ func (m *LookupRoute) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.NodeIds) == 0 {
-					m.NodeIds = make([]uint32, 0, elementCount)
+					m.NodeIds = make([]NodeID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v NodeID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -980,7 +980,7 @@ func (m *LookupRoute) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= NodeID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -1043,7 +1043,7 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType == 0 {
-				var v uint32
+				var v GroupID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -1053,7 +1053,7 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= GroupID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -1094,10 +1094,10 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.LedGroupIds) == 0 {
-					m.LedGroupIds = make([]uint32, 0, elementCount)
+					m.LedGroupIds = make([]GroupID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v GroupID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -1107,7 +1107,7 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= GroupID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}

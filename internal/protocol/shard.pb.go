@@ -85,8 +85,8 @@ func (ReadStep) EnumDescriptor() ([]byte, []int) {
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set for the operations that clients may propose, and for the bucket operations.
-	BucketId uint32 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	Key      string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	BucketId BucketID `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Key      string   `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// The leader overwrites the fields from here to the operation before it proposes the command.
 	LeaderUnixMs int64 `protobuf:"varint,3,opt,name=leader_unix_ms,json=leaderUnixMs,proto3" json:"leader_unix_ms,omitempty"`
 	IsWriteOnce  bool  `protobuf:"varint,4,opt,name=is_write_once,json=isWriteOnce,proto3" json:"is_write_once,omitempty"`
@@ -160,7 +160,7 @@ func (*Command) Descriptor() ([]byte, []int) {
 	return file_shard_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Command) GetBucketId() uint32 {
+func (x *Command) GetBucketId() BucketID {
 	if x != nil {
 		return x.BucketId
 	}
@@ -1377,7 +1377,7 @@ type ReplaceFragments struct {
 	Expected        *Stripe                `protobuf:"bytes,1,opt,name=expected,proto3" json:"expected,omitempty"`
 	AttemptId       []byte                 `protobuf:"bytes,2,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	FragmentIndexes []uint32               `protobuf:"varint,3,rep,packed,name=fragment_indexes,json=fragmentIndexes,proto3" json:"fragment_indexes,omitempty"`
-	DiskIds         []uint32               `protobuf:"varint,4,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	DiskIds         []DiskID               `protobuf:"varint,4,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1433,7 +1433,7 @@ func (x *ReplaceFragments) GetFragmentIndexes() []uint32 {
 	return nil
 }
 
-func (x *ReplaceFragments) GetDiskIds() []uint32 {
+func (x *ReplaceFragments) GetDiskIds() []DiskID {
 	if x != nil {
 		return x.DiskIds
 	}
@@ -1675,13 +1675,13 @@ func (x *Tick) GetWriteIdRetentionMs() uint64 {
 // the delete queues of removed ones.
 type FenceDisks struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
-	DrainingDiskIds []uint32               `protobuf:"varint,1,rep,packed,name=draining_disk_ids,json=drainingDiskIds,proto3" json:"draining_disk_ids,omitempty"`
-	RemovedDiskIds  []uint32               `protobuf:"varint,2,rep,packed,name=removed_disk_ids,json=removedDiskIds,proto3" json:"removed_disk_ids,omitempty"`
+	DrainingDiskIds []DiskID               `protobuf:"varint,1,rep,packed,name=draining_disk_ids,json=drainingDiskIds,proto3" json:"draining_disk_ids,omitempty"`
+	RemovedDiskIds  []DiskID               `protobuf:"varint,2,rep,packed,name=removed_disk_ids,json=removedDiskIds,proto3" json:"removed_disk_ids,omitempty"`
 	// From Revision1, the shard then also refuses new fragments from a command with a lower placement_epoch.
 	MinPlacementEpoch uint64 `protobuf:"varint,3,opt,name=min_placement_epoch,json=minPlacementEpoch,proto3" json:"min_placement_epoch,omitempty"`
 	// From Revision2: disks whose drain was cancelled. They accept fragments again, unless they are removed
 	// or the command's placement_epoch is below the shard's minimum.
-	UnfencedDiskIds []uint32 `protobuf:"varint,4,rep,packed,name=unfenced_disk_ids,json=unfencedDiskIds,proto3" json:"unfenced_disk_ids,omitempty"`
+	UnfencedDiskIds []DiskID `protobuf:"varint,4,rep,packed,name=unfenced_disk_ids,json=unfencedDiskIds,proto3" json:"unfenced_disk_ids,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1716,14 +1716,14 @@ func (*FenceDisks) Descriptor() ([]byte, []int) {
 	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *FenceDisks) GetDrainingDiskIds() []uint32 {
+func (x *FenceDisks) GetDrainingDiskIds() []DiskID {
 	if x != nil {
 		return x.DrainingDiskIds
 	}
 	return nil
 }
 
-func (x *FenceDisks) GetRemovedDiskIds() []uint32 {
+func (x *FenceDisks) GetRemovedDiskIds() []DiskID {
 	if x != nil {
 		return x.RemovedDiskIds
 	}
@@ -1737,7 +1737,7 @@ func (x *FenceDisks) GetMinPlacementEpoch() uint64 {
 	return 0
 }
 
-func (x *FenceDisks) GetUnfencedDiskIds() []uint32 {
+func (x *FenceDisks) GetUnfencedDiskIds() []DiskID {
 	if x != nil {
 		return x.UnfencedDiskIds
 	}
@@ -1747,7 +1747,7 @@ func (x *FenceDisks) GetUnfencedDiskIds() []uint32 {
 // AcknowledgeDeletes drops each disk's queued deletes up to and including a sequence number.
 type AcknowledgeDeletes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	DiskIds       []uint32               `protobuf:"varint,1,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	DiskIds       []DiskID               `protobuf:"varint,1,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
 	Sequences     []uint64               `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1783,7 +1783,7 @@ func (*AcknowledgeDeletes) Descriptor() ([]byte, []int) {
 	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
-func (x *AcknowledgeDeletes) GetDiskIds() []uint32 {
+func (x *AcknowledgeDeletes) GetDiskIds() []DiskID {
 	if x != nil {
 		return x.DiskIds
 	}
@@ -1846,7 +1846,7 @@ func (x *IndexAttempts) GetEndUnixMs() int64 {
 // CompactIndex merges a bounded number of a disk's index rows, from an issue time on. Needs Revision1.
 type CompactIndex struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	DiskId        uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId        DiskID                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	FirstUnixMs   int64                  `protobuf:"varint,2,opt,name=first_unix_ms,json=firstUnixMs,proto3" json:"first_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1882,7 +1882,7 @@ func (*CompactIndex) Descriptor() ([]byte, []int) {
 	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *CompactIndex) GetDiskId() uint32 {
+func (x *CompactIndex) GetDiskId() DiskID {
 	if x != nil {
 		return x.DiskId
 	}
@@ -1901,9 +1901,9 @@ type RecordAudits struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	AuditedDisks []*AuditedDisk         `protobuf:"bytes,1,rep,name=audited_disks,json=auditedDisks,proto3" json:"audited_disks,omitempty"`
 	// Disks that lack fragments of the shard.
-	SuspectDiskIds []uint32 `protobuf:"varint,2,rep,packed,name=suspect_disk_ids,json=suspectDiskIds,proto3" json:"suspect_disk_ids,omitempty"`
+	SuspectDiskIds []DiskID `protobuf:"varint,2,rep,packed,name=suspect_disk_ids,json=suspectDiskIds,proto3" json:"suspect_disk_ids,omitempty"`
 	// Suspect disks that no longer do.
-	ClearedDiskIds []uint32 `protobuf:"varint,3,rep,packed,name=cleared_disk_ids,json=clearedDiskIds,proto3" json:"cleared_disk_ids,omitempty"`
+	ClearedDiskIds []DiskID `protobuf:"varint,3,rep,packed,name=cleared_disk_ids,json=clearedDiskIds,proto3" json:"cleared_disk_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1945,14 +1945,14 @@ func (x *RecordAudits) GetAuditedDisks() []*AuditedDisk {
 	return nil
 }
 
-func (x *RecordAudits) GetSuspectDiskIds() []uint32 {
+func (x *RecordAudits) GetSuspectDiskIds() []DiskID {
 	if x != nil {
 		return x.SuspectDiskIds
 	}
 	return nil
 }
 
-func (x *RecordAudits) GetClearedDiskIds() []uint32 {
+func (x *RecordAudits) GetClearedDiskIds() []DiskID {
 	if x != nil {
 		return x.ClearedDiskIds
 	}
@@ -1962,7 +1962,7 @@ func (x *RecordAudits) GetClearedDiskIds() []uint32 {
 // AuditedDisk names the Disk.open_count after which a disk has been audited.
 type AuditedDisk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	DiskId        uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId        DiskID                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	OpenCount     uint64                 `protobuf:"varint,2,opt,name=open_count,json=openCount,proto3" json:"open_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1998,7 +1998,7 @@ func (*AuditedDisk) Descriptor() ([]byte, []int) {
 	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
-func (x *AuditedDisk) GetDiskId() uint32 {
+func (x *AuditedDisk) GetDiskId() DiskID {
 	if x != nil {
 		return x.DiskId
 	}
@@ -2014,7 +2014,7 @@ func (x *AuditedDisk) GetOpenCount() uint64 {
 
 type LookupRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	BucketId uint32                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	BucketId BucketID               `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Key      string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// The response holds the stripes that overlap this range, up to MaxLookupStripes.
 	// Length 0 selects no data.
@@ -2030,7 +2030,7 @@ type LookupRequest struct {
 	ReaderId uint64   `protobuf:"fixed64,9,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
 	ReadStep ReadStep `protobuf:"varint,10,opt,name=read_step,json=readStep,proto3,enum=cpstore.ReadStep" json:"read_step,omitempty"`
 	// If set, and wait_ms is not, a server that does not lead the shard forwards the lookup to this node.
-	LeaderNodeId uint32 `protobuf:"varint,11,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	LeaderNodeId NodeID `protobuf:"varint,11,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	// If set, the server may send ProvisionalStripes before its reply.
 	AcceptsProvisional bool `protobuf:"varint,12,opt,name=accepts_provisional,json=acceptsProvisional,proto3" json:"accepts_provisional,omitempty"`
 	// For fault tests: the leader reads before it confirms, even if its network is fast or congested.
@@ -2074,7 +2074,7 @@ func (*LookupRequest) Descriptor() ([]byte, []int) {
 	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
-func (x *LookupRequest) GetBucketId() uint32 {
+func (x *LookupRequest) GetBucketId() BucketID {
 	if x != nil {
 		return x.BucketId
 	}
@@ -2137,7 +2137,7 @@ func (x *LookupRequest) GetReadStep() ReadStep {
 	return ReadStep_READ_STEP_NONE
 }
 
-func (x *LookupRequest) GetLeaderNodeId() uint32 {
+func (x *LookupRequest) GetLeaderNodeId() NodeID {
 	if x != nil {
 		return x.LeaderNodeId
 	}

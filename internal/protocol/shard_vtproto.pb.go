@@ -571,7 +571,7 @@ func (m *ReplaceFragments) CloneVT() *ReplaceFragments {
 		r.FragmentIndexes = tmpContainer
 	}
 	if rhs := m.DiskIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]DiskID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DiskIds = tmpContainer
 	}
@@ -667,17 +667,17 @@ func (m *FenceDisks) CloneVT() *FenceDisks {
 	r := new(FenceDisks)
 	r.MinPlacementEpoch = m.MinPlacementEpoch
 	if rhs := m.DrainingDiskIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]DiskID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DrainingDiskIds = tmpContainer
 	}
 	if rhs := m.RemovedDiskIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]DiskID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RemovedDiskIds = tmpContainer
 	}
 	if rhs := m.UnfencedDiskIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]DiskID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.UnfencedDiskIds = tmpContainer
 	}
@@ -698,7 +698,7 @@ func (m *AcknowledgeDeletes) CloneVT() *AcknowledgeDeletes {
 	}
 	r := new(AcknowledgeDeletes)
 	if rhs := m.DiskIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]DiskID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DiskIds = tmpContainer
 	}
@@ -766,12 +766,12 @@ func (m *RecordAudits) CloneVT() *RecordAudits {
 		r.AuditedDisks = tmpContainer
 	}
 	if rhs := m.SuspectDiskIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]DiskID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.SuspectDiskIds = tmpContainer
 	}
 	if rhs := m.ClearedDiskIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]DiskID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ClearedDiskIds = tmpContainer
 	}
@@ -5424,7 +5424,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BucketId |= uint32(b&0x7F) << shift
+				m.BucketId |= BucketID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8539,7 +8539,7 @@ func (m *ReplaceFragments) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType == 0 {
-				var v uint32
+				var v DiskID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -8549,7 +8549,7 @@ func (m *ReplaceFragments) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= DiskID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -8590,10 +8590,10 @@ func (m *ReplaceFragments) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.DiskIds) == 0 {
-					m.DiskIds = make([]uint32, 0, elementCount)
+					m.DiskIds = make([]DiskID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v DiskID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -8603,7 +8603,7 @@ func (m *ReplaceFragments) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= DiskID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -9061,7 +9061,7 @@ func (m *FenceDisks) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType == 0 {
-				var v uint32
+				var v DiskID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -9071,7 +9071,7 @@ func (m *FenceDisks) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= DiskID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -9112,10 +9112,10 @@ func (m *FenceDisks) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.DrainingDiskIds) == 0 {
-					m.DrainingDiskIds = make([]uint32, 0, elementCount)
+					m.DrainingDiskIds = make([]DiskID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v DiskID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -9125,7 +9125,7 @@ func (m *FenceDisks) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= DiskID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -9137,7 +9137,7 @@ func (m *FenceDisks) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType == 0 {
-				var v uint32
+				var v DiskID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -9147,7 +9147,7 @@ func (m *FenceDisks) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= DiskID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -9188,10 +9188,10 @@ func (m *FenceDisks) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.RemovedDiskIds) == 0 {
-					m.RemovedDiskIds = make([]uint32, 0, elementCount)
+					m.RemovedDiskIds = make([]DiskID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v DiskID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -9201,7 +9201,7 @@ func (m *FenceDisks) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= DiskID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -9232,7 +9232,7 @@ func (m *FenceDisks) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType == 0 {
-				var v uint32
+				var v DiskID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -9242,7 +9242,7 @@ func (m *FenceDisks) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= DiskID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -9283,10 +9283,10 @@ func (m *FenceDisks) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.UnfencedDiskIds) == 0 {
-					m.UnfencedDiskIds = make([]uint32, 0, elementCount)
+					m.UnfencedDiskIds = make([]DiskID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v DiskID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -9296,7 +9296,7 @@ func (m *FenceDisks) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= DiskID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -9359,7 +9359,7 @@ func (m *AcknowledgeDeletes) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType == 0 {
-				var v uint32
+				var v DiskID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -9369,7 +9369,7 @@ func (m *AcknowledgeDeletes) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= DiskID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -9410,10 +9410,10 @@ func (m *AcknowledgeDeletes) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.DiskIds) == 0 {
-					m.DiskIds = make([]uint32, 0, elementCount)
+					m.DiskIds = make([]DiskID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v DiskID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -9423,7 +9423,7 @@ func (m *AcknowledgeDeletes) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= DiskID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -9644,7 +9644,7 @@ func (m *CompactIndex) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskId |= uint32(b&0x7F) << shift
+				m.DiskId |= DiskID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9755,7 +9755,7 @@ func (m *RecordAudits) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType == 0 {
-				var v uint32
+				var v DiskID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -9765,7 +9765,7 @@ func (m *RecordAudits) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= DiskID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -9806,10 +9806,10 @@ func (m *RecordAudits) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.SuspectDiskIds) == 0 {
-					m.SuspectDiskIds = make([]uint32, 0, elementCount)
+					m.SuspectDiskIds = make([]DiskID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v DiskID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -9819,7 +9819,7 @@ func (m *RecordAudits) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= DiskID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -9831,7 +9831,7 @@ func (m *RecordAudits) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType == 0 {
-				var v uint32
+				var v DiskID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -9841,7 +9841,7 @@ func (m *RecordAudits) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= DiskID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -9882,10 +9882,10 @@ func (m *RecordAudits) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.ClearedDiskIds) == 0 {
-					m.ClearedDiskIds = make([]uint32, 0, elementCount)
+					m.ClearedDiskIds = make([]DiskID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v DiskID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -9895,7 +9895,7 @@ func (m *RecordAudits) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= DiskID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -9970,7 +9970,7 @@ func (m *AuditedDisk) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskId |= uint32(b&0x7F) << shift
+				m.DiskId |= DiskID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10059,7 +10059,7 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BucketId |= uint32(b&0x7F) << shift
+				m.BucketId |= BucketID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10235,7 +10235,7 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LeaderNodeId |= uint32(b&0x7F) << shift
+				m.LeaderNodeId |= NodeID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -26,7 +26,7 @@ const (
 // fails with ALREADY_EXISTS.
 type WriteFragmentRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	DiskId        uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId        DiskID                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	FragmentId    []byte                 `protobuf:"bytes,2,opt,name=fragment_id,json=fragmentId,proto3" json:"fragment_id,omitempty"`
 	ChecksumSeed  uint64                 `protobuf:"fixed64,3,opt,name=checksum_seed,json=checksumSeed,proto3" json:"checksum_seed,omitempty"`
 	ChecksumTable []byte                 `protobuf:"bytes,4,opt,name=checksum_table,json=checksumTable,proto3" json:"checksum_table,omitempty"`
@@ -68,7 +68,7 @@ func (*WriteFragmentRequest) Descriptor() ([]byte, []int) {
 	return file_storage_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *WriteFragmentRequest) GetDiskId() uint32 {
+func (x *WriteFragmentRequest) GetDiskId() DiskID {
 	if x != nil {
 		return x.DiskId
 	}
@@ -113,7 +113,7 @@ func (x *WriteFragmentRequest) GetClientKeyId() string {
 // ReadFragmentRequest reads whole blocks, which the reply carries as its payload.
 type ReadFragmentRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	DiskId     uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId     DiskID                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	FragmentId []byte                 `protobuf:"bytes,2,opt,name=fragment_id,json=fragmentId,proto3" json:"fragment_id,omitempty"`
 	FirstBlock uint32                 `protobuf:"varint,3,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
 	BlockCount uint32                 `protobuf:"varint,4,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
@@ -160,7 +160,7 @@ func (*ReadFragmentRequest) Descriptor() ([]byte, []int) {
 	return file_storage_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *ReadFragmentRequest) GetDiskId() uint32 {
+func (x *ReadFragmentRequest) GetDiskId() DiskID {
 	if x != nil {
 		return x.DiskId
 	}
@@ -291,7 +291,7 @@ func (x *ReadFragmentResponse) GetQueueLength() uint32 {
 // DeleteFragmentsRequest is acknowledged once the deletes are durable. Absent fragments are ignored.
 type DeleteFragmentsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	DiskId uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId DiskID                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// Concatenated fragment IDs.
 	FragmentIds   []byte `protobuf:"bytes,2,opt,name=fragment_ids,json=fragmentIds,proto3" json:"fragment_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -328,7 +328,7 @@ func (*DeleteFragmentsRequest) Descriptor() ([]byte, []int) {
 	return file_storage_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *DeleteFragmentsRequest) GetDiskId() uint32 {
+func (x *DeleteFragmentsRequest) GetDiskId() DiskID {
 	if x != nil {
 		return x.DiskId
 	}
@@ -344,7 +344,7 @@ func (x *DeleteFragmentsRequest) GetFragmentIds() []byte {
 
 type CheckFragmentsRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
-	DiskId      uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId      DiskID                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	FragmentIds []byte                 `protobuf:"bytes,2,opt,name=fragment_ids,json=fragmentIds,proto3" json:"fragment_ids,omitempty"`
 	// Also read and verify each fragment's data.
 	VerifyData    bool `protobuf:"varint,3,opt,name=verify_data,json=verifyData,proto3" json:"verify_data,omitempty"`
@@ -382,7 +382,7 @@ func (*CheckFragmentsRequest) Descriptor() ([]byte, []int) {
 	return file_storage_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *CheckFragmentsRequest) GetDiskId() uint32 {
+func (x *CheckFragmentsRequest) GetDiskId() DiskID {
 	if x != nil {
 		return x.DiskId
 	}
@@ -456,7 +456,7 @@ type RebuildFragmentsRequest struct {
 	Stripe          *Stripe                `protobuf:"bytes,1,opt,name=stripe,proto3" json:"stripe,omitempty"`
 	AttemptId       []byte                 `protobuf:"bytes,2,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	FragmentIndexes []uint32               `protobuf:"varint,3,rep,packed,name=fragment_indexes,json=fragmentIndexes,proto3" json:"fragment_indexes,omitempty"`
-	DiskIds         []uint32               `protobuf:"varint,4,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
+	DiskIds         []DiskID               `protobuf:"varint,4,rep,packed,name=disk_ids,json=diskIds,proto3" json:"disk_ids,omitempty"`
 	// The receiver declines instead of queueing the request behind others.
 	MayDecline    bool `protobuf:"varint,40,opt,name=may_decline,json=mayDecline,proto3" json:"may_decline,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -514,7 +514,7 @@ func (x *RebuildFragmentsRequest) GetFragmentIndexes() []uint32 {
 	return nil
 }
 
-func (x *RebuildFragmentsRequest) GetDiskIds() []uint32 {
+func (x *RebuildFragmentsRequest) GetDiskIds() []DiskID {
 	if x != nil {
 		return x.DiskIds
 	}
@@ -577,7 +577,7 @@ func (x *RebuildFragmentsResponse) GetIsDeclined() bool {
 // It checks them against their stripes' checksums. Together they have at most MaxCopyBytes.
 type CopyFragmentsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	DiskId        uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId        DiskID                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	Copies        []*FragmentCopy        `protobuf:"bytes,2,rep,name=copies,proto3" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -613,7 +613,7 @@ func (*CopyFragmentsRequest) Descriptor() ([]byte, []int) {
 	return file_storage_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *CopyFragmentsRequest) GetDiskId() uint32 {
+func (x *CopyFragmentsRequest) GetDiskId() DiskID {
 	if x != nil {
 		return x.DiskId
 	}
@@ -736,7 +736,7 @@ func (x *CopyFragmentsResponse) GetIsStaged() []bool {
 // CountOrphansRequest asks for the verdicts on one page of a disk's fragments.
 type CountOrphansRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	DiskId        uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId        DiskID                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -772,7 +772,7 @@ func (*CountOrphansRequest) Descriptor() ([]byte, []int) {
 	return file_storage_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *CountOrphansRequest) GetDiskId() uint32 {
+func (x *CountOrphansRequest) GetDiskId() DiskID {
 	if x != nil {
 		return x.DiskId
 	}
@@ -851,8 +851,8 @@ func (x *CountOrphansResponse) GetCursor() []byte {
 // ListFragmentsRequest asks for one page of a shard's fragments on a disk, in the order of their IDs.
 type ListFragmentsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	DiskId  uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	ShardId uint32                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	DiskId  DiskID                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	ShardId ShardID                `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	// The lowest fragment ID to return, or empty.
 	Cursor        []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -889,14 +889,14 @@ func (*ListFragmentsRequest) Descriptor() ([]byte, []int) {
 	return file_storage_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *ListFragmentsRequest) GetDiskId() uint32 {
+func (x *ListFragmentsRequest) GetDiskId() DiskID {
 	if x != nil {
 		return x.DiskId
 	}
 	return 0
 }
 
-func (x *ListFragmentsRequest) GetShardId() uint32 {
+func (x *ListFragmentsRequest) GetShardId() ShardID {
 	if x != nil {
 		return x.ShardId
 	}

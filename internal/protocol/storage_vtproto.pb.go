@@ -186,7 +186,7 @@ func (m *RebuildFragmentsRequest) CloneVT() *RebuildFragmentsRequest {
 		r.FragmentIndexes = tmpContainer
 	}
 	if rhs := m.DiskIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]DiskID, len(rhs))
 		copy(tmpContainer, rhs)
 		r.DiskIds = tmpContainer
 	}
@@ -2047,7 +2047,7 @@ func (m *WriteFragmentRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskId |= uint32(b&0x7F) << shift
+				m.DiskId |= DiskID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2247,7 +2247,7 @@ func (m *ReadFragmentRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskId |= uint32(b&0x7F) << shift
+				m.DiskId |= DiskID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2611,7 +2611,7 @@ func (m *DeleteFragmentsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskId |= uint32(b&0x7F) << shift
+				m.DiskId |= DiskID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2715,7 +2715,7 @@ func (m *CheckFragmentsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskId |= uint32(b&0x7F) << shift
+				m.DiskId |= DiskID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3076,7 +3076,7 @@ func (m *RebuildFragmentsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType == 0 {
-				var v uint32
+				var v DiskID
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -3086,7 +3086,7 @@ func (m *RebuildFragmentsRequest) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= uint32(b&0x7F) << shift
+					v |= DiskID(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
@@ -3127,10 +3127,10 @@ func (m *RebuildFragmentsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				elementCount = count
 				if elementCount != 0 && len(m.DiskIds) == 0 {
-					m.DiskIds = make([]uint32, 0, elementCount)
+					m.DiskIds = make([]DiskID, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
+					var v DiskID
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -3140,7 +3140,7 @@ func (m *RebuildFragmentsRequest) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= uint32(b&0x7F) << shift
+						v |= DiskID(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
@@ -3306,7 +3306,7 @@ func (m *CopyFragmentsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskId |= uint32(b&0x7F) << shift
+				m.DiskId |= DiskID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3671,7 +3671,7 @@ func (m *CountOrphansRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskId |= uint32(b&0x7F) << shift
+				m.DiskId |= DiskID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3898,7 +3898,7 @@ func (m *ListFragmentsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskId |= uint32(b&0x7F) << shift
+				m.DiskId |= DiskID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3917,7 +3917,7 @@ func (m *ListFragmentsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ShardId |= uint32(b&0x7F) << shift
+				m.ShardId |= ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

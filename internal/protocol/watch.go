@@ -22,9 +22,9 @@ func ValidateWatchPositions(positions []*WatchPosition, shardCount uint32) error
 	if len(positions) == 0 {
 		return Errorf(Code_INVALID_ARGUMENT, "positions is empty")
 	}
-	var minShardID uint32
+	var minShardID ShardID
 	for _, position := range positions {
-		if (position.ShardId < minShardID) || (position.ShardId >= shardCount) {
+		if (position.ShardId < minShardID) || (uint32(position.ShardId) >= shardCount) {
 			return Errorf(Code_INVALID_ARGUMENT, "a position has shard_id %d, expected one in [%d, %d)",
 				position.ShardId, minShardID, shardCount)
 		}

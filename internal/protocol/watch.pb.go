@@ -24,7 +24,7 @@ const (
 // WatchPosition is a watcher's progress in one shard. A version is the log index of its commit.
 type WatchPosition struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	ShardId uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	ShardId ShardID                `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	// Every matching version below this has been reported, or is no longer current. At least 1.
 	// The fixed width keeps a request for all shards within the limit on elements per byte.
 	NextIndex uint64 `protobuf:"fixed64,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
@@ -66,7 +66,7 @@ func (*WatchPosition) Descriptor() ([]byte, []int) {
 	return file_watch_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *WatchPosition) GetShardId() uint32 {
+func (x *WatchPosition) GetShardId() ShardID {
 	if x != nil {
 		return x.ShardId
 	}
@@ -97,7 +97,7 @@ func (x *WatchPosition) GetScanKey() string {
 // WatchObjectsRequest asks for the commits of the keys that have both prefix and suffix.
 type WatchObjectsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	BucketId uint32                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	BucketId BucketID               `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Prefix   string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Suffix   string                 `protobuf:"bytes,3,opt,name=suffix,proto3" json:"suffix,omitempty"`
 	// The bucket's last deletion and the cluster's last recovery, or 0. The positions are valid only for these.
@@ -143,7 +143,7 @@ func (*WatchObjectsRequest) Descriptor() ([]byte, []int) {
 	return file_watch_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *WatchObjectsRequest) GetBucketId() uint32 {
+func (x *WatchObjectsRequest) GetBucketId() BucketID {
 	if x != nil {
 		return x.BucketId
 	}

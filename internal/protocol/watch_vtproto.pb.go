@@ -712,7 +712,7 @@ func (m *WatchPosition) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ShardId |= uint32(b&0x7F) << shift
+				m.ShardId |= ShardID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -843,7 +843,7 @@ func (m *WatchObjectsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BucketId |= uint32(b&0x7F) << shift
+				m.BucketId |= BucketID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

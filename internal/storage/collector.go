@@ -47,11 +47,11 @@ type collector struct {
 	recentPass recentPass
 	digestPass digestPass
 	// completedAt holds, by shard ID, the start of the last round that completed all of the shard's due queries.
-	completedAt map[uint32]segment.Uptime
+	completedAt map[protocol.ShardID]segment.Uptime
 }
 
 func newCollector(d *disk, store *segment.Store) *collector {
-	c := &collector{disk: d, store: store, completedAt: map[uint32]segment.Uptime{}}
+	c := &collector{disk: d, store: store, completedAt: map[protocol.ShardID]segment.Uptime{}}
 	c.restartPasses()
 	return c
 }
@@ -146,7 +146,7 @@ func (c *collector) collectUnconfirmed(ctx context.Context, r *round) error {
 	if err != nil {
 		return err
 	}
-	for shardID := range r.settings.ShardCount {
+	for shardID := range protocol.ShardID(r.settings.ShardCount) {
 		if !r.needsRetry[shardID] {
 			c.completedAt[shardID] = now
 		}

@@ -40,23 +40,23 @@ func (m verdictMap) selectUnanswered(ids []protocol.FragmentID) []protocol.Fragm
 type round struct {
 	disk     *disk
 	store    *segment.Store
-	diskID   uint32
+	diskID   protocol.DiskID
 	settings *protocol.Settings
 	// isUnreachable holds the shards that answered nothing in an exchange. The round
 	// sends them no more requests, so each costs one timeout however many fragments it has.
-	isUnreachable map[uint32]bool
+	isUnreachable map[protocol.ShardID]bool
 	// needsRetry holds the shards with a verdict query or an abort that the next round must repeat.
-	needsRetry map[uint32]bool
+	needsRetry map[protocol.ShardID]bool
 }
 
-func newRound(d *disk, store *segment.Store, diskID uint32, settings *protocol.Settings) *round {
+func newRound(d *disk, store *segment.Store, diskID protocol.DiskID, settings *protocol.Settings) *round {
 	return &round{
 		disk: d, store: store, diskID: diskID, settings: settings,
-		isUnreachable: map[uint32]bool{}, needsRetry: map[uint32]bool{},
+		isUnreachable: map[protocol.ShardID]bool{}, needsRetry: map[protocol.ShardID]bool{},
 	}
 }
 
-func (r *round) getShardID(id protocol.FragmentID) uint32 {
+func (r *round) getShardID(id protocol.FragmentID) protocol.ShardID {
 	return id.AttemptID().ShardID(r.settings.ShardCount)
 }
 
@@ -130,7 +130,7 @@ func (r *round) fetchReachableVerdicts(ctx context.Context, ids []protocol.Fragm
 	defer cancel()
 	var mutex sync.Mutex
 	verdicts := make(verdictMap, len(requestedIDs))
-	hasAnswered := map[uint32]bool{}
+	hasAnswered := map[protocol.ShardID]bool{}
 	storeID := r.disk.store.ID()
 	err := fetchVerdicts(exchangeCtx, r.disk.options.Router, r.diskID, storeID, requestedIDs, func(batch []answer) {
 		mutex.Lock()
@@ -165,7 +165,7 @@ func (r *round) abortAttempts(ctx context.Context, ids []protocol.FragmentID) {
 	proposing.Wait()
 }
 
-func (r *round) proposeAborts(ctx context.Context, shardID uint32, ids []protocol.FragmentID) error {
+func (r *round) proposeAborts(ctx context.Context, shardID protocol.ShardID, ids []protocol.FragmentID) error {
 	ctx, cancel := r.limitExchange(ctx)
 	defer cancel()
 	for batch := range slices.Chunk(ids, maxAbortBatchSize) {

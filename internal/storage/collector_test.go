@@ -133,7 +133,7 @@ func TestRestartFindsUnconfirmedAndLeakedFragments(t *testing.T) {
 	})
 }
 
-func (n *testNode) writeMany(shardID uint32, fragmentCount int) []testFragment {
+func (n *testNode) writeMany(shardID protocol.ShardID, fragmentCount int) []testFragment {
 	fragments := make([]testFragment, fragmentCount)
 	for i := range fragments {
 		fragments[i] = n.write(1, shardID, 1)

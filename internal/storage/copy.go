@@ -108,7 +108,7 @@ func (s *Server) readSource(ctx context.Context, copied *protocol.FragmentCopy) 
 }
 
 // findLocalDisk is findDisk for a disk that may belong to another server. It returns nil in place of an error.
-func (s *Server) findLocalDisk(diskID uint32) *disk {
+func (s *Server) findLocalDisk(diskID protocol.DiskID) *disk {
 	view := s.options.Router.View()
 	if view.NodeByDisk(diskID).GetName() != s.options.Node.Name {
 		return nil

@@ -15,7 +15,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
 )
 
-func (n *testNode) copyFragment(stripe *protocol.Stripe, sourceDiskID, targetDiskID uint32) (testFragment, error) {
+func (n *testNode) copyFragment(stripe *protocol.Stripe, sourceDiskID, targetDiskID protocol.DiskID) (testFragment, error) {
 	attemptID := protocol.NewAttemptID(testBucketID, 0, time.Now())
 	fragmentIndex := slices.Index(stripe.DiskIds, sourceDiskID)
 	copies := []*protocol.FragmentCopy{{Stripe: stripe, AttemptId: attemptID[:], FragmentIndex: uint32(fragmentIndex)}}
@@ -32,7 +32,7 @@ func TestHungDiskDoesNotBlockCopiesToOtherDisks(t *testing.T) {
 	const hungDiskID, remoteDiskID, healthyDiskID = 1, 2, 4
 	for role, test := range map[string]struct {
 		hungOperation              filesystem.Operation
-		sourceDiskID, targetDiskID uint32
+		sourceDiskID, targetDiskID protocol.DiskID
 	}{
 		"source": {filesystem.OperationRead, hungDiskID, healthyDiskID},
 		"target": {filesystem.OperationWrite, remoteDiskID, hungDiskID},

@@ -15,18 +15,18 @@ import (
 type digestPage struct {
 	firstUnixMs, endUnixMs int64
 	// shards has the fragments of each shard whose comparison is not complete.
-	shards map[uint32][]segment.ListedFragment
+	shards map[protocol.ShardID][]segment.ListedFragment
 }
 
 // compareWithShards sends the digests, then the fingerprints of the shards that differ,
 // and then fetches the verdicts on the fragments that those shards do not reference.
 // It skips the shards in hasDeferred, and adds those that defer this page.
-func (p *digestPage) compareWithShards(ctx context.Context, r *round, hasDeferred map[uint32]bool) error {
-	shardIDs := slices.DeleteFunc(slices.Collect(maps.Keys(p.shards)), func(shardID uint32) bool {
+func (p *digestPage) compareWithShards(ctx context.Context, r *round, hasDeferred map[protocol.ShardID]bool) error {
+	shardIDs := slices.DeleteFunc(slices.Collect(maps.Keys(p.shards)), func(shardID protocol.ShardID) bool {
 		return r.isUnreachable[shardID] || hasDeferred[shardID]
 	})
 	results := p.fetchComparisons(ctx, r, shardIDs, false)
-	shardIDs = slices.DeleteFunc(shardIDs, func(shardID uint32) bool {
+	shardIDs = slices.DeleteFunc(shardIDs, func(shardID protocol.ShardID) bool {
 		return results[shardID].GetResult() != protocol.ShardComparison_DIFFERENT
 	})
 	maps.Copy(results, p.fetchComparisons(ctx, r, shardIDs, true))
@@ -49,7 +49,7 @@ func (p *digestPage) compareWithShards(ctx context.Context, r *round, hasDeferre
 	for _, id := range unansweredIDs {
 		delete(results, r.getShardID(id))
 	}
-	maps.DeleteFunc(p.shards, func(shardID uint32, _ []segment.ListedFragment) bool {
+	maps.DeleteFunc(p.shards, func(shardID protocol.ShardID, _ []segment.ListedFragment) bool {
 		return results[shardID].GetResult() == protocol.ShardComparison_COMPLETE
 	})
 	return nil
@@ -57,14 +57,14 @@ func (p *digestPage) compareWithShards(ctx context.Context, r *round, hasDeferre
 
 // fetchComparisons sends one request per metadata server. The result has no entry for a shard that did not answer.
 func (p *digestPage) fetchComparisons(
-	ctx context.Context, r *round, shardIDs []uint32, listsFingerprints bool,
-) map[uint32]*protocol.ShardComparison {
+	ctx context.Context, r *round, shardIDs []protocol.ShardID, listsFingerprints bool,
+) map[protocol.ShardID]*protocol.ShardComparison {
 	exchangeCtx, cancel := r.limitExchange(ctx)
 	defer cancel()
 	var mutex sync.Mutex
-	results := map[uint32]*protocol.ShardComparison{}
+	results := map[protocol.ShardID]*protocol.ShardComparison{}
 	router := r.disk.options.Router
-	fetchFromServer := func(ctx context.Context, address string, shardIDs []uint32) ([]*protocol.Redirect, error) {
+	fetchFromServer := func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
 		request := &protocol.CompareDigestsRequest{DiskId: r.diskID, FirstUnixMs: p.firstUnixMs, EndUnixMs: p.endUnixMs}
 		for _, shardID := range shardIDs {
 			request.Shards = append(request.Shards, p.buildDigest(shardID, listsFingerprints))
@@ -93,7 +93,7 @@ func (p *digestPage) fetchComparisons(
 	return results
 }
 
-func (p *digestPage) buildDigest(shardID uint32, listsFingerprints bool) *protocol.ShardDigest {
+func (p *digestPage) buildDigest(shardID protocol.ShardID, listsFingerprints bool) *protocol.ShardDigest {
 	message := &protocol.ShardDigest{ShardId: shardID}
 	var digest protocol.Digest
 	for _, fragment := range p.shards[shardID] {

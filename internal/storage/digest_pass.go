@@ -58,7 +58,7 @@ func (p *digestPass) compareNextPage(ctx context.Context, r *round) error {
 func (p *digestPass) compareDeferredPages(ctx context.Context, r *round) error {
 	// The next round's queries about unconfirmed fragments wait for this one.
 	deadline := time.Now().Add(2 * max(getRoundInterval(r.settings), minExchangeTimeout))
-	hasDeferred := map[uint32]bool{}
+	hasDeferred := map[protocol.ShardID]bool{}
 	for _, page := range p.deferredPages {
 		if time.Now().After(deadline) {
 			break
@@ -133,7 +133,7 @@ func (p *digestPass) readPage(r *round, cursor []byte) (page *digestPage, nextCu
 	if err != nil {
 		return nil, nil, err
 	}
-	page = &digestPage{firstUnixMs: decodeIssueTime(cursor), shards: map[uint32][]segment.ListedFragment{}}
+	page = &digestPage{firstUnixMs: decodeIssueTime(cursor), shards: map[protocol.ShardID][]segment.ListedFragment{}}
 	page.endUnixMs = r.computeIssueTime(r.settings.ComputeDigestAge())
 	switch nextUnixMs := decodeIssueTime(nextCursor); {
 	case (len(nextCursor) == 0) || (nextUnixMs >= page.endUnixMs):
@@ -147,7 +147,7 @@ func (p *digestPass) readPage(r *round, cursor []byte) (page *digestPage, nextCu
 		nextCursor = firstID[:]
 	}
 	// A shard of which the disk has no fragment may still reference some.
-	for shardID := range r.settings.ShardCount {
+	for shardID := range protocol.ShardID(r.settings.ShardCount) {
 		page.shards[shardID] = nil
 	}
 	for _, fragment := range fragments {

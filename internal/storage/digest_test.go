@@ -74,7 +74,7 @@ func (f *digestFixture) runRounds(roundCount int) {
 }
 
 // requireCoverage requires that a shard has received digests of adjacent ranges that cover every fragment's time.
-func (f *digestFixture) requireCoverage(shardID uint32, expectedCount int) {
+func (f *digestFixture) requireCoverage(shardID protocol.ShardID, expectedCount int) {
 	t := f.cluster.t
 	var endUnixMs int64
 	var fragmentCount uint64
@@ -161,7 +161,7 @@ func TestDeferringShardReceivesOneDigestPerRound(t *testing.T) {
 	const roundCount = 4
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		newDeferringFixture(c, 2*roundCount).runRounds(roundCount)
-		requestCounts := map[uint32]int{}
+		requestCounts := map[protocol.ShardID]int{}
 		c.inspect(func() {
 			for _, request := range c.digestRequests {
 				requestCounts[request.Shards[0].ShardId]++
@@ -176,7 +176,7 @@ func TestBacklogOfDigestsDoesNotDelayNextRound(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		f := newDigestFixture(c, 1)
 		for range 500 {
-			page := &digestPage{shards: map[uint32][]segment.ListedFragment{0: nil}}
+			page := &digestPage{shards: map[protocol.ShardID][]segment.ListedFragment{0: nil}}
 			f.pass.deferredPages = append(f.pass.deferredPages, page)
 		}
 		f.pass.nextPageAt = time.Now().Add(time.Hour)

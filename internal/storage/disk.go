@@ -55,10 +55,10 @@ func (d *disk) findRecord(view *clustermap.View) *protocol.Disk {
 		return nil
 	}
 	// A recovered map may have given the cached ID to another disk.
-	record := view.Disk(d.id.Load())
+	record := view.Disk(protocol.DiskID(d.id.Load()))
 	if record.GetStoreId() != d.store.ID() {
 		record = d.findNodeRecord(view, func(listed *protocol.Disk) bool { return listed.StoreId == d.store.ID() })
-		d.id.Store(record.GetId())
+		d.id.Store(uint32(record.GetId()))
 	}
 	return record
 }
@@ -102,7 +102,7 @@ func (d *disk) runUntilFailure(ctx context.Context) (failure, closeErr error) {
 	}
 	d.reindexedDiskID.Store(0)
 	if errors.Is(failure, segment.ErrIndexDeviceFailed) {
-		d.reindexedDiskID.Store(d.registration.Load().GetId())
+		d.reindexedDiskID.Store(uint32(d.registration.Load().GetId()))
 	}
 	d.setClosedReason(cmp.Or(failure, errStopping))
 	cancel()

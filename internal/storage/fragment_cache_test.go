@@ -42,7 +42,7 @@ func (c *testCluster) stageHotObject() *hotObject {
 	h.stripe, err = stripeio.New(h.router).Stage(c.t.Context(), attemptID, h.data)
 	require.NoError(c.t, err)
 	for index, node := range nodes {
-		if slices.Contains(h.stripe.DiskIds, uint32(index+1)) {
+		if slices.Contains(h.stripe.DiskIds, protocol.DiskID(index+1)) {
 			h.holders = append(h.holders, node)
 		} else {
 			h.others = append(h.others, node)

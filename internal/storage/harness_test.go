@@ -52,9 +52,9 @@ type testCluster struct {
 	requestCount   int
 	reportedIDs    []protocol.FragmentID
 	digestRequests []*protocol.CompareDigestsRequest
-	diskReports    map[uint32]*protocol.DiskReport
+	diskReports    map[protocol.DiskID]*protocol.DiskReport
 	// No stripe refers to emptyDiskID, so every verdict for that disk is DEAD.
-	emptyDiskID uint32
+	emptyDiskID protocol.DiskID
 }
 
 func runWithCluster(t *testing.T, test func(t *testing.T, c *testCluster)) {
@@ -62,7 +62,7 @@ func runWithCluster(t *testing.T, test func(t *testing.T, c *testCluster)) {
 		c := &testCluster{
 			t: t, network: simnet.New(), clusterMap: newTestMap(), mapChanged: make(chan struct{}), verdictOnAbort: protocol.Verdict_VERDICT_DEAD,
 			verdicts: map[protocol.AttemptID]protocol.Verdict{}, queryCounts: map[protocol.FragmentID]int{},
-			diskReports: map[uint32]*protocol.DiskReport{},
+			diskReports: map[protocol.DiskID]*protocol.DiskReport{},
 		}
 		for _, address := range metadataAddresses {
 			c.startMetadataServer(address)
@@ -72,7 +72,7 @@ func runWithCluster(t *testing.T, test func(t *testing.T, c *testCluster)) {
 }
 
 func newTestMap() *protocol.ClusterMap {
-	newGroup := func(groupID, nodeID uint32) *protocol.Group {
+	newGroup := func(groupID protocol.GroupID, nodeID protocol.NodeID) *protocol.Group {
 		return &protocol.Group{Id: groupID, PreferredLeaderNodeId: nodeID, Replicas: []*protocol.Replica{{Id: protocol.NewReplicaID(nodeID, 1)}}}
 	}
 	return &protocol.ClusterMap{
@@ -187,16 +187,16 @@ func (c *testCluster) registerNodeLocked(request *protocol.RegisterNodeRequest) 
 	nodeIndex := slices.IndexFunc(m.Nodes, func(node *protocol.Node) bool { return node.Name == request.Node.Name })
 	if nodeIndex < 0 {
 		nodeIndex, m.Nodes = len(m.Nodes), append(m.Nodes, request.Node)
-		request.Node.Id = uint32(len(m.Nodes))
+		request.Node.Id = protocol.NodeID(len(m.Nodes))
 	}
-	response := &protocol.RegisterNodeResponse{NodeId: uint32(nodeIndex + 1), Epoch: m.Epoch + 1}
+	response := &protocol.RegisterNodeResponse{NodeId: protocol.NodeID(nodeIndex + 1), Epoch: m.Epoch + 1}
 	for _, record := range request.Disks {
 		diskIndex := slices.IndexFunc(m.Disks, func(known *protocol.Disk) bool { return known.StoreId == record.StoreId })
 		if diskIndex < 0 && record.StoreId != 0 {
 			diskIndex, m.Disks = len(m.Disks), append(m.Disks, record)
-			record.Id, record.NodeId = uint32(len(m.Disks)), response.NodeId
+			record.Id, record.NodeId = protocol.DiskID(len(m.Disks)), response.NodeId
 		}
-		response.DiskIds = append(response.DiskIds, uint32(diskIndex+1))
+		response.DiskIds = append(response.DiskIds, protocol.DiskID(diskIndex+1))
 	}
 	c.publishMapLocked()
 	return response
@@ -294,14 +294,14 @@ func (n *testNode) call(keyID string, request rpc.Request) ([]byte, error) {
 }
 
 type testFragment struct {
-	diskID      uint32
+	diskID      protocol.DiskID
 	id          protocol.FragmentID
 	data, table []byte
 }
 
-func newTestFragment(diskID, shardID uint32, size int) testFragment {
+func newTestFragment(diskID protocol.DiskID, shardID protocol.ShardID, size int) testFragment {
 	data := testutil.GenerateBytes(size)
-	id := protocol.NewFragmentID(protocol.NewAttemptID(testBucketID, shardID, time.Now()), 0)
+	id := protocol.NewFragmentID(protocol.NewAttemptID(testBucketID, uint32(shardID), time.Now()), 0)
 	return testFragment{diskID: diskID, id: id, data: data, table: checksum.AppendTable(nil, 7, data)}
 }
 
@@ -319,7 +319,7 @@ func (f testFragment) newDelete() rpc.Request {
 	return rpc.Request{Method: protocol.Method_DELETE_FRAGMENTS, Message: &protocol.DeleteFragmentsRequest{DiskId: f.diskID, FragmentIds: f.id[:]}}
 }
 
-func (n *testNode) write(diskID, shardID uint32, size int) testFragment {
+func (n *testNode) write(diskID protocol.DiskID, shardID protocol.ShardID, size int) testFragment {
 	fragment := newTestFragment(diskID, shardID, size)
 	_, err := n.call("writer", fragment.newWrite())
 	require.NoError(n.cluster.t, err)

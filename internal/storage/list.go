@@ -41,7 +41,7 @@ func (s *Server) listFragments(
 
 // appendFragmentPage adds the fragments of shardID in the index page at response.Cursor, and advances that cursor.
 func (s *Server) appendFragmentPage(
-	response *protocol.ListFragmentsResponse, store *segment.Store, shardID uint32,
+	response *protocol.ListFragmentsResponse, store *segment.Store, shardID protocol.ShardID,
 ) error {
 	ids, cursor, err := store.ScanFragments(response.Cursor, protocol.MaxBatchFragments)
 	if err != nil {

@@ -23,7 +23,7 @@ const (
 )
 
 // findReadableDisk is findDisk for a request that changes nothing. It may block.
-func (s *Server) findReadableDisk(ctx context.Context, diskID uint32) (*disk, error) {
+func (s *Server) findReadableDisk(ctx context.Context, diskID protocol.DiskID) (*disk, error) {
 	view := s.options.Router.View()
 	d, err := s.findDisk(view, diskID)
 	if protocol.GetCode(err) != protocol.Code_DISK_OFFLINE {

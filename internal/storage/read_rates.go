@@ -27,7 +27,7 @@ var readKeySeed = maphash.MakeSeed()
 
 // readKey identifies the bytes of a read, which never change.
 type readKey struct {
-	diskID     uint32
+	diskID     protocol.DiskID
 	blocks     segment.BlockRange
 	fragmentID protocol.FragmentID
 }

@@ -205,7 +205,7 @@ func (s *Server) fillHeartbeat(heartbeat *protocol.HeartbeatRequest) {
 			err = errUnregistered
 		}
 		if (report.DiskId == 0) && (slot.writeGate.getError() == nil) {
-			report.DiskId = slot.reindexedDiskID.Load()
+			report.DiskId = protocol.DiskID(slot.reindexedDiskID.Load())
 		}
 		if report.DiskId == 0 {
 			slot.markReportOffline(report, err)

@@ -80,7 +80,7 @@ func (s *scrubber) beginIfDue(period time.Duration) bool {
 	return true
 }
 
-func (s *scrubber) scrubPage(ctx context.Context, diskID, shardCount uint32, cursor []byte) error {
+func (s *scrubber) scrubPage(ctx context.Context, diskID protocol.DiskID, shardCount uint32, cursor []byte) error {
 	ids, next, err := s.store.ScanFragments(cursor, scrubPageSize)
 	if err != nil {
 		return err

@@ -243,7 +243,7 @@ func (s *Server) IsReady() bool {
 }
 
 // findDisk returns the disk that the map knows as diskID, if its store is open.
-func (s *Server) findDisk(view *clustermap.View, diskID uint32) (*disk, error) {
+func (s *Server) findDisk(view *clustermap.View, diskID protocol.DiskID) (*disk, error) {
 	name := s.options.Node.Name
 	if view == nil || view.NodeByDisk(diskID).GetName() != name {
 		s.options.Router.PromptRefresh()

@@ -94,7 +94,7 @@ func TestInvalidRequests(t *testing.T) {
 		} {
 			n.requireCode(protocol.Code_INVALID_ARGUMENT, protocol.NodeKeyID, request)
 		}
-		for _, diskID := range []uint32{0, 2, 99} {
+		for _, diskID := range []protocol.DiskID{0, 2, 99} {
 			n.requireCode(protocol.Code_STALE_MAP, "writer", newTestFragment(diskID, 0, 1).newWrite())
 		}
 		corrupt := newTestFragment(1, 0, 100)
@@ -108,7 +108,7 @@ func TestUnusableDisksDoNotStopOthers(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		n := c.startNode("storage", 5)
 		var fragments []testFragment
-		for diskID := range uint32(5) {
+		for diskID := range protocol.DiskID(5) {
 			fragments = append(fragments, n.write(diskID+1, 0, 100))
 		}
 		// Disk 1 is emptied, 2 cannot be opened, 3 fails a sync and 4 is removed.
@@ -250,7 +250,7 @@ func TestRebuildReproducesLostFragment(t *testing.T) {
 		start := time.Now()
 		for range 8 {
 			replacementID := protocol.NewAttemptID(testBucketID, 0, time.Now())
-			request := &protocol.RebuildFragmentsRequest{Stripe: stripe, AttemptId: replacementID[:], FragmentIndexes: []uint32{1}, DiskIds: []uint32{4}}
+			request := &protocol.RebuildFragmentsRequest{Stripe: stripe, AttemptId: replacementID[:], FragmentIndexes: []uint32{1}, DiskIds: []protocol.DiskID{4}}
 			_, err = target.call(protocol.NodeKeyID, rpc.Request{Method: protocol.Method_REBUILD_FRAGMENTS, Message: request})
 			require.NoError(t, err)
 			require.Equal(t, stripe.Checksums[1:2], target.checkFragments(true, testFragment{diskID: 4, id: protocol.NewFragmentID(replacementID, 1)}))

@@ -24,20 +24,20 @@ type answer struct {
 // verdictQuery is the state of one fetchVerdicts call.
 type verdictQuery struct {
 	router     *routing.Router
-	diskID     uint32
+	diskID     protocol.DiskID
 	storeID    uint64
 	shardCount uint32
 	deliver    func([]answer)
 
 	mutex      sync.Mutex
-	unanswered map[uint32][]protocol.FragmentID
+	unanswered map[protocol.ShardID][]protocol.FragmentID
 }
 
 // fetchVerdicts requests the verdicts of fragments of a disk, in one batch per metadata
 // server. It passes each answer to deliver once, concurrently and as soon as it
 // arrives, and returns an error if any is missing. The router must have a map.
 func fetchVerdicts(
-	ctx context.Context, router *routing.Router, diskID uint32, storeID uint64, ids []protocol.FragmentID,
+	ctx context.Context, router *routing.Router, diskID protocol.DiskID, storeID uint64, ids []protocol.FragmentID,
 	deliver func([]answer),
 ) error {
 	if len(ids) == 0 {
@@ -50,8 +50,8 @@ func fetchVerdicts(
 	return router.CallShards(ctx, slices.Sorted(maps.Keys(query.unanswered)), query.fetchFromServer)
 }
 
-func groupByShard(ids []protocol.FragmentID, shardCount uint32) map[uint32][]protocol.FragmentID {
-	groups := map[uint32][]protocol.FragmentID{}
+func groupByShard(ids []protocol.FragmentID, shardCount uint32) map[protocol.ShardID][]protocol.FragmentID {
+	groups := map[protocol.GroupID][]protocol.FragmentID{}
 	for _, id := range ids {
 		shardID := id.AttemptID().ShardID(shardCount)
 		groups[shardID] = append(groups[shardID], id)
@@ -61,10 +61,10 @@ func groupByShard(ids []protocol.FragmentID, shardCount uint32) map[uint32][]pro
 
 // fetchFromServer sends requests until each of shardIDs has been answered or redirected.
 func (q *verdictQuery) fetchFromServer(
-	ctx context.Context, address string, shardIDs []uint32,
+	ctx context.Context, address string, shardIDs []protocol.ShardID,
 ) ([]*protocol.Redirect, error) {
 	var redirects []*protocol.Redirect
-	isRedirected := map[uint32]bool{}
+	isRedirected := map[protocol.ShardID]bool{}
 	for {
 		var ids []protocol.FragmentID
 		q.mutex.Lock()

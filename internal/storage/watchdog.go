@@ -153,7 +153,7 @@ func runAtGate[Result any](g *gate, action func() (Result, error)) (Result, erro
 func handleOnDisk[Request any, Pointer interface {
 	*Request
 	rpc.Message
-	GetDiskId() uint32
+	GetDiskId() protocol.DiskID
 }](
 	s *Server, method protocol.Method, access rpc.Access,
 	handle func(context.Context, *rpc.Call, *disk, *Request) (rpc.Message, error),

@@ -44,18 +44,18 @@ func (n *testNode) startHang(operations ...filesystem.Operation) *hang {
 	return started
 }
 
-func (c *testCluster) getReport(diskID uint32) (report *protocol.DiskReport) {
+func (c *testCluster) getReport(diskID protocol.DiskID) (report *protocol.DiskReport) {
 	c.inspect(func() { report = c.diskReports[diskID] })
 	return report
 }
 
-func (c *testCluster) requireOffline(diskID uint32, expectedReason string) {
+func (c *testCluster) requireOffline(diskID protocol.DiskID, expectedReason string) {
 	c.t.Helper()
 	require.True(c.t, c.getReport(diskID).GetIsOffline())
 	require.Contains(c.t, c.getReport(diskID).OfflineReason, expectedReason)
 }
 
-func (c *testCluster) requireOnline(diskID uint32) {
+func (c *testCluster) requireOnline(diskID protocol.DiskID) {
 	c.t.Helper()
 	require.NotNil(c.t, c.getReport(diskID))
 	require.False(c.t, c.getReport(diskID).IsOffline, c.getReport(diskID).OfflineReason)

@@ -45,7 +45,7 @@ func (f *fault) planClockOffset(magnitude time.Duration) {
 
 // diskOpening distinguishes the replacements of a disk that has returned in between.
 type diskOpening struct {
-	diskID    uint32
+	diskID    protocol.DiskID
 	openCount uint64
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 // pruneTombstone creates and deletes other buckets until the map drops the tombstone with bucketID.
-func (f *fixture) pruneTombstone(bucketID uint32) {
+func (f *fixture) pruneTombstone(bucketID protocol.BucketID) {
 	const batchSize = 128
 	for firstIndex := 0; f.refreshView().Bucket(bucketID) != nil; firstIndex += batchSize {
 		var calls errgroup.Group

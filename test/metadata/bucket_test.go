@@ -140,7 +140,7 @@ func TestRefusedBucketDeletionAffectsNoOtherShard(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		status, err := f.GetStatus()
 		require.NoError(t, err)
-		listReplicaNames := func(groupID uint32) (names []string) {
+		listReplicaNames := func(groupID protocol.GroupID) (names []string) {
 			for _, group := range status.Details.Map.Groups {
 				for _, replica := range group.Replicas {
 					if group.Id == groupID {
@@ -150,14 +150,14 @@ func TestRefusedBucketDeletionAffectsNoOtherShard(t *testing.T) {
 			}
 			return names
 		}
-		findKey := func(shardID uint32) string {
+		findKey := func(shardID protocol.ShardID) string {
 			for keyIndex := 0; ; keyIndex++ {
 				if key := fmt.Sprint("key-", keyIndex); protocol.ComputeShardID(1, key, 5) == shardID {
 					return key
 				}
 			}
 		}
-		countStopped := func(groupID uint32, stoppedNames []string) (count int) {
+		countStopped := func(groupID protocol.GroupID, stoppedNames []string) (count int) {
 			for _, name := range listReplicaNames(groupID) {
 				if name == stoppedNames[0] || name == stoppedNames[1] {
 					count++
@@ -165,7 +165,7 @@ func TestRefusedBucketDeletionAffectsNoOtherShard(t *testing.T) {
 			}
 			return count
 		}
-		var stoppedShardID, healthyShardID uint32
+		var stoppedShardID, healthyShardID protocol.ShardID
 		for countStopped(protocol.ControlGroupID, listReplicaNames(stoppedShardID)[:2]) > 1 {
 			stoppedShardID++
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -86,7 +87,7 @@ func TestDiskChangesReopenNoOtherDisk(t *testing.T) {
 		f.putFullStripes("key-", 20)
 		node := f.GetNode("storage-1")
 		memory := node.GetFileSystem()
-		requireDisk := func(path string, expectedOpenCount uint64) uint32 {
+		requireDisk := func(path string, expectedOpenCount uint64) protocol.DiskID {
 			t.Helper()
 			time.Sleep(10 * time.Second)
 			disk := f.getDiskStatus("storage-1", path)

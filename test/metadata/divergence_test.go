@@ -15,7 +15,7 @@ import (
 )
 
 // deleteVersionRows makes a stopped server's replica of a shard lose its objects.
-func deleteVersionRows(t *testing.T, node *simcluster.Node, shardID uint32) {
+func deleteVersionRows(t *testing.T, node *simcluster.Node, shardID protocol.ShardID) {
 	options := &pebble.Options{FS: node.GetFileSystem(), DisableWAL: true, ErrorIfNotExists: true}
 	db, err := pebble.Open(simcluster.DataDirectory+"/store/raft/state", options)
 	require.NoError(t, err)

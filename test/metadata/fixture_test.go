@@ -34,7 +34,7 @@ type fixture struct {
 	t        *testing.T
 	store    *client.Client
 	router   *routing.Router
-	bucketID uint32
+	bucketID protocol.BucketID
 	contents map[string][]byte
 }
 
@@ -90,7 +90,7 @@ func (f *fixture) getStoreID(node *simcluster.Node) uint64 {
 	return f.refreshView().NodeByName(node.Config.Name).StoreId
 }
 
-func (f *fixture) computeShardID(key string) uint32 {
+func (f *fixture) computeShardID(key string) protocol.ShardID {
 	return protocol.ComputeShardID(f.bucketID, key, f.router.View().Settings().ShardCount)
 }
 

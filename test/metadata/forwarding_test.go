@@ -54,7 +54,7 @@ func (f *fixture) sumMetadataMetric(name string) (sum float64) {
 	return sum
 }
 
-func (f *fixture) getNodeID(node *simcluster.Node) uint32 {
+func (f *fixture) getNodeID(node *simcluster.Node) protocol.NodeID {
 	return f.router.View().NodeByName(node.Config.Name).Id
 }
 
@@ -209,7 +209,7 @@ func TestMinorityAnswersNoForwardedLookup(t *testing.T) {
 				f.putObject("key", 10)
 				shardID := f.computeShardID("key")
 				leader := f.GetLeader(shardID)
-				hasReplica := map[uint32]bool{}
+				hasReplica := map[protocol.NodeID]bool{}
 				for _, replica := range f.refreshView().Group(shardID).Replicas {
 					hasReplica[replica.NodeID()] = true
 				}

@@ -19,7 +19,7 @@ import (
 )
 
 // newCommit returns a commit of a stripe on diskIDs, or of an inline object if there are none.
-func (f *fixture) newCommit(key string, diskIDs ...uint32) *protocol.Command {
+func (f *fixture) newCommit(key string, diskIDs ...protocol.DiskID) *protocol.Command {
 	writeID, attemptID := protocol.NewUUIDv7(time.Now()), protocol.NewAttemptID(f.bucketID, protocol.HashKey(f.bucketID, key), time.Now())
 	commit := &protocol.Commit{Write: &protocol.Write{Id: writeID[:]}, Object: &protocol.Object{Size: 100}, InlineData: make([]byte, 100)}
 	if len(diskIDs) > 0 {
@@ -120,7 +120,7 @@ func TestInvalidCommitsAreRefused(t *testing.T) {
 		options.StorageCount = 7
 	}
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
-		view, diskIDs := f.refreshView(), map[string]uint32{}
+		view, diskIDs := f.refreshView(), map[string]protocol.DiskID{}
 		for _, disk := range view.Disks() {
 			diskIDs[view.Node(disk.NodeId).Name] = disk.Id
 		}
@@ -140,11 +140,11 @@ func TestInvalidCommitsAreRefused(t *testing.T) {
 			testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, err)
 			require.ErrorContains(t, err, expectedMessage)
 		}
-		for _, shardID := range []uint32{(f.computeShardID("key") + 1) % 4, 4, protocol.ControlGroupID} {
+		for _, shardID := range []protocol.ShardID{(f.computeShardID("key") + 1) % 4, 4, protocol.ControlGroupID} {
 			request := rpc.Request{Method: protocol.Method_PROPOSE, Message: &protocol.ProposeRequest{ShardId: shardID, Command: f.newCommit("key")}}
 			testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, f.router.CallGroup(t.Context(), 0, request))
 		}
-		listing := &protocol.ListObjectsRequest{BucketId: f.bucketID, Limit: 1, ShardIds: []uint32{protocol.ControlGroupID}}
+		listing := &protocol.ListObjectsRequest{BucketId: f.bucketID, Limit: 1, ShardIds: []protocol.ShardID{protocol.ControlGroupID}}
 		testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, f.router.CallGroup(t.Context(), 0, rpc.Request{Method: protocol.Method_LIST_OBJECTS, Message: listing}))
 		_, err := f.store.Stat(t.Context(), bucketName, "key")
 		require.ErrorIs(t, err, client.ErrNotFound)

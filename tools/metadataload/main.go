@@ -51,7 +51,7 @@ type load struct {
 	cluster  *testcluster.Cluster
 	store    *client.Client
 	routers  []*routing.Router
-	bucketID uint32
+	bucketID protocol.BucketID
 	// awaitedKeyCount keys follow the loaded ones.
 	awaitedKeyCount int
 }
@@ -60,7 +60,7 @@ func formatKey(index int) string {
 	return fmt.Sprintf("run-%07d/file-%02d", index/filesPerRun, index%filesPerRun)
 }
 
-func (l *load) callShard(ctx context.Context, index int, key string, newRequest func(shardID uint32) rpc.Request) error {
+func (l *load) callShard(ctx context.Context, index int, key string, newRequest func(shardID protocol.ShardID) rpc.Request) error {
 	shardID := protocol.ComputeShardID(l.bucketID, key, uint32(*shardCount))
 	return l.routers[index%routerCount].CallGroup(ctx, shardID, newRequest(shardID))
 }
@@ -73,7 +73,7 @@ func (l *load) commitKey(ctx context.Context, index int) error {
 		commit.InlineData[offset] = byte(rand.Uint32())
 	}
 	command := &protocol.Command{BucketId: l.bucketID, Key: key, Operation: &protocol.Command_Commit{Commit: commit}}
-	err := l.callShard(ctx, index, key, func(shardID uint32) rpc.Request {
+	err := l.callShard(ctx, index, key, func(shardID protocol.ShardID) rpc.Request {
 		return rpc.Request{Method: protocol.Method_PROPOSE, Message: &protocol.ProposeRequest{ShardId: shardID, Command: command}, Response: result}
 	})
 	if err == nil && result.Outcome.Kind != protocol.OutcomeKind_OUTCOME_KIND_COMMITTED {
@@ -84,7 +84,7 @@ func (l *load) commitKey(ctx context.Context, index int) error {
 
 func (l *load) lookUpKey(ctx context.Context, index int) error {
 	key, response := formatKey(index), new(protocol.LookupResponse)
-	err := l.callShard(ctx, index, key, func(uint32) rpc.Request {
+	err := l.callShard(ctx, index, key, func(protocol.ShardID) rpc.Request {
 		return rpc.Request{Method: protocol.Method_LOOKUP, Message: &protocol.LookupRequest{BucketId: l.bucketID, Key: key, Length: 1}, Response: response}
 	})
 	if err == nil && !bytes.HasPrefix(response.InlineData, []byte(key)) {

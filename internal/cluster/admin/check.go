@@ -53,11 +53,11 @@ type CheckResult struct {
 
 // UnreachableDisk is a disk whose orphans could not be counted.
 type UnreachableDisk struct {
-	ID    uint32 `json:"id"`
-	Node  string `json:"node"`
-	Path  string `json:"path"`
-	State string `json:"state"`
-	Error string `json:"error"`
+	ID    protocol.DiskID `json:"id"`
+	Node  string          `json:"node"`
+	Path  string          `json:"path"`
+	State string          `json:"state"`
+	Error string          `json:"error"`
 }
 
 type checker struct {
@@ -87,7 +87,7 @@ func CheckCluster(ctx context.Context, router *routing.Router, options CheckOpti
 
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(maxConcurrentChecks)
-	for shardID := range view.Settings().ShardCount {
+	for shardID := range protocol.ShardID(view.Settings().ShardCount) {
 		checks.Go(func() error { return c.checkShard(ctx, shardID) })
 	}
 	for _, disk := range disks {
@@ -101,7 +101,7 @@ func CheckCluster(ctx context.Context, router *routing.Router, options CheckOpti
 	return &c.result, nil
 }
 
-func (c *checker) checkShard(ctx context.Context, shardID uint32) error {
+func (c *checker) checkShard(ctx context.Context, shardID protocol.ShardID) error {
 	timeout := pageTimeout
 	if c.options.VerifyData {
 		timeout = verifiedPageTimeout

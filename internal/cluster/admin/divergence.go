@@ -9,8 +9,8 @@ import (
 
 // Divergence names two metadata servers whose replicas of a group have different state. Either one may be wrong.
 type Divergence struct {
-	GroupID uint32 `json:"group_id"`
-	Node    string `json:"node"`
+	GroupID protocol.GroupID `json:"group_id"`
+	Node    string           `json:"node"`
 	// OtherNode led the group when Node found the difference.
 	OtherNode string `json:"other_node"`
 }

@@ -9,8 +9,8 @@ import (
 
 // DrainTarget is a disk or, if DiskID is 0, a node.
 type DrainTarget struct {
-	NodeName string `json:"node,omitempty"`
-	DiskID   uint32 `json:"disk_id,omitempty"`
+	NodeName string          `json:"node,omitempty"`
+	DiskID   protocol.DiskID `json:"disk_id,omitempty"`
 }
 
 // StartDrain starts to move the target's fragments or replicas elsewhere. It leaves the status once it holds nothing.
@@ -36,7 +36,7 @@ func DrainNode(ctx context.Context, router *routing.Router, name string) error {
 }
 
 // DrainDisk is StartDrain for a disk, with every check.
-func DrainDisk(ctx context.Context, router *routing.Router, diskID uint32) error {
+func DrainDisk(ctx context.Context, router *routing.Router, diskID protocol.DiskID) error {
 	return StartDrain(ctx, router, DrainTarget{DiskID: diskID}, false)
 }
 

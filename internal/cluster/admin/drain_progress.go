@@ -55,7 +55,7 @@ func (s *Status) listDrains(view *clustermap.View) (drains []DrainProgress) {
 }
 
 func (s *Status) describeDrain(
-	view *clustermap.View, node NodeStatus, diskID uint32, disks []DiskStatus,
+	view *clustermap.View, node NodeStatus, diskID protocol.DiskID, disks []DiskStatus,
 ) DrainProgress {
 	drain := DrainProgress{DrainTarget: DrainTarget{NodeName: node.Name, DiskID: diskID}}
 	isCounted := true
@@ -99,7 +99,7 @@ func (s *Status) countUnmovedFragments(disk *protocol.Disk) (fragmentCount uint6
 	var countedShardCount uint32
 	for _, group := range s.Details.Groups {
 		report := group.Report.GetRepair()
-		count, isReported := report.GetUnmovedFragmentCounts()[disk.Id]
+		count, isReported := report.GetUnmovedCountsByDiskId()[disk.Id]
 		if isReported && (report.CountEpoch >= disk.DrainEpoch) {
 			fragmentCount += count
 			countedShardCount++

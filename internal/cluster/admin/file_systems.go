@@ -13,7 +13,7 @@ type FileSystemSet map[fileSystemKey]bool
 type fileSystemKey struct {
 	host, mountPoint string
 	capacityBytes    uint64
-	diskID           uint32
+	diskID           protocol.DiskID
 }
 
 // AddDisk reports whether disk is the first on its file system.

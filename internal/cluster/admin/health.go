@@ -151,11 +151,11 @@ func isFull(report *protocol.DiskReport) bool {
 }
 
 // countMissingFailureDomains places a full stripe as a client does, and returns how many fragments got no disk.
-func countMissingFailureDomains(view *clustermap.View, reports map[uint32]*protocol.DiskReport) int {
-	isExcluded := func(diskID uint32) bool { return !isOnline(reports[diskID]) || isFull(reports[diskID]) }
+func countMissingFailureDomains(view *clustermap.View, reports map[protocol.DiskID]*protocol.DiskReport) int {
+	isExcluded := func(diskID protocol.DiskID) bool { return !isOnline(reports[diskID]) || isFull(reports[diskID]) }
 	fragmentCount := int(view.Settings().GetDataFragmentCount() + view.Settings().GetParityFragmentCount())
 	picker := placement.NewFallbackPicker(view)
-	var diskIDs []uint32
+	var diskIDs []protocol.DiskID
 	for len(diskIDs) < fragmentCount {
 		picked, err := picker.Pick(1, diskIDs, isExcluded)
 		if err != nil {

@@ -10,7 +10,7 @@ import (
 
 // Location says which servers hold an object.
 type Location struct {
-	ShardID uint32 `json:"shard_id"`
+	ShardID protocol.ShardID `json:"shard_id"`
 	// Leader is empty if no leader has reported recently.
 	Leader string `json:"leader"`
 	// Stripes holds the first protocol.MaxLookupStripes stripes; none for an inline object.

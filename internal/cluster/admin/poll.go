@@ -31,10 +31,10 @@ type PollResult struct {
 
 // PollServers asks nodes for their present heartbeats. The result, by node ID, omits removed nodes, and gateways,
 // which have no native listener.
-func PollServers(ctx context.Context, pool *rpc.Pool, nodes []*protocol.Node) map[uint32]PollResult {
+func PollServers(ctx context.Context, pool *rpc.Pool, nodes []*protocol.Node) map[protocol.NodeID]PollResult {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	results := map[uint32]PollResult{}
+	results := map[protocol.NodeID]PollResult{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, node := range nodes {
@@ -101,11 +101,11 @@ func getStatusOrPoll(ctx context.Context, router *routing.Router, leaderWait tim
 	return status, err
 }
 
-func buildPartialDetails(view *clustermap.View, results map[uint32]PollResult) *protocol.ClusterStatus {
+func buildPartialDetails(view *clustermap.View, results map[protocol.NodeID]PollResult) *protocol.ClusterStatus {
 	details := &protocol.ClusterStatus{Map: view.Delta(0)}
 	details.Map.Buckets = nil
 	details.Map.Keys = nil
-	groups := map[uint32]*protocol.GroupStatus{}
+	groups := map[protocol.GroupID]*protocol.GroupStatus{}
 	for _, group := range view.Groups() {
 		groups[group.Id] = &protocol.GroupStatus{GroupId: group.Id}
 		details.Groups = append(details.Groups, groups[group.Id])
@@ -137,7 +137,7 @@ func buildPartialDetails(view *clustermap.View, results map[uint32]PollResult) *
 }
 
 // ConvertHeartbeat returns the fields of a node's status that come from heartbeat, which may be nil.
-func ConvertHeartbeat(nodeID uint32, heartbeat *protocol.HeartbeatRequest) *protocol.NodeStatus {
+func ConvertHeartbeat(nodeID protocol.NodeID, heartbeat *protocol.HeartbeatRequest) *protocol.NodeStatus {
 	return &protocol.NodeStatus{
 		NodeId:             nodeID,
 		Disks:              heartbeat.GetDisks(),

@@ -21,7 +21,7 @@ type Status struct {
 	IsPartial bool   `json:"is_partial,omitempty"`
 	Epoch     uint64 `json:"epoch"`
 	// LeaderlessShardIDs excludes the control group.
-	LeaderlessShardIDs []uint32 `json:"leaderless_shard_ids,omitempty"`
+	LeaderlessShardIDs []protocol.ShardID `json:"leaderless_shard_ids,omitempty"`
 	// ShardCount excludes the control group; the two counts after it include that group.
 	ShardCount                uint32 `json:"shard_count"`
 	UnderReplicatedShardCount uint32 `json:"under_replicated_shard_count"`
@@ -112,19 +112,19 @@ type Reclamation struct {
 
 // NodeStatus describes one node. Role and State are lowercase, such as "storage" and "draining".
 type NodeStatus struct {
-	ID             uint32       `json:"id"`
-	Name           string       `json:"name"`
-	Role           string       `json:"role"`
-	Address        string       `json:"address"`
-	Machine        string       `json:"machine"`
-	Rack           string       `json:"rack"`
-	State          string       `json:"state"`
-	IsDown         bool         `json:"is_down"`
-	IsSlow         bool         `json:"is_slow,omitempty"`
-	HeartbeatAgeMs uint64       `json:"heartbeat_age_ms"`
-	ReplicaCount   int          `json:"replica_count"`
-	LeaderCount    int          `json:"leader_count"`
-	Disks          []DiskStatus `json:"disks,omitempty"`
+	ID             protocol.NodeID `json:"id"`
+	Name           string          `json:"name"`
+	Role           string          `json:"role"`
+	Address        string          `json:"address"`
+	Machine        string          `json:"machine"`
+	Rack           string          `json:"rack"`
+	State          string          `json:"state"`
+	IsDown         bool            `json:"is_down"`
+	IsSlow         bool            `json:"is_slow,omitempty"`
+	HeartbeatAgeMs uint64          `json:"heartbeat_age_ms"`
+	ReplicaCount   int             `json:"replica_count"`
+	LeaderCount    int             `json:"leader_count"`
+	Disks          []DiskStatus    `json:"disks,omitempty"`
 	// ClockSkewMs is how far the machine's clock is ahead of the median of all, or 0 if that is unknown.
 	ClockSkewMs int64 `json:"clock_skew_ms"`
 	// Version is empty while the node sends no heartbeats.
@@ -156,15 +156,15 @@ func (n NodeStatus) DescribeClockSkew() string {
 // DiskStatus describes one disk. Its sizes come from the latest heartbeat or, without one, from the map.
 // A configured directory that its server has never opened has ID 0 and the state "missing".
 type DiskStatus struct {
-	ID            uint32 `json:"id"`
-	Path          string `json:"path"`
-	Class         string `json:"class,omitempty"`
-	State         string `json:"state"`
-	IsOffline     bool   `json:"is_offline"`
-	CapacityBytes uint64 `json:"capacity_bytes"`
-	FreeBytes     uint64 `json:"free_bytes"`
-	StoredBytes   uint64 `json:"stored_bytes"`
-	FragmentCount uint64 `json:"fragment_count"`
+	ID            protocol.DiskID `json:"id"`
+	Path          string          `json:"path"`
+	Class         string          `json:"class,omitempty"`
+	State         string          `json:"state"`
+	IsOffline     bool            `json:"is_offline"`
+	CapacityBytes uint64          `json:"capacity_bytes"`
+	FreeBytes     uint64          `json:"free_bytes"`
+	StoredBytes   uint64          `json:"stored_bytes"`
+	FragmentCount uint64          `json:"fragment_count"`
 	// OfflineReason is the explanation from the disk's server, if any.
 	OfflineReason string `json:"offline_reason,omitempty"`
 	// DrainedShardCount reaches Status.ShardCount when a draining disk is about to be removed.
@@ -188,7 +188,7 @@ func GetStatus(ctx context.Context, router *routing.Router) (*Status, error) {
 func Summarize(details *protocol.ClusterStatus) *Status {
 	view := clustermap.New(details.Map)
 	status := &Status{Epoch: view.Epoch(), ShardCount: view.Settings().GetShardCount(), UnderReplicatedShardCount: details.UnderReplicatedShardCount, Details: details}
-	replicaCounts, leaderCounts, drainedShardCounts := map[uint32]int{}, map[uint32]int{}, map[uint32]int{}
+	replicaCounts, leaderCounts, drainedShardCounts := map[protocol.NodeID]int{}, map[protocol.NodeID]int{}, map[protocol.DiskID]int{}
 	unreachableDisksHash := view.HashUnreachableDisks()
 	for _, group := range details.Groups {
 		status.addGroup(view, group, unreachableDisksHash)
@@ -282,10 +282,10 @@ func (s *Status) addGroup(view *clustermap.View, group *protocol.GroupStatus, un
 }
 
 // addDisks adds every disk to the totals, and returns their statuses by node ID.
-func (s *Status) addDisks(view *clustermap.View, drainedShardCounts map[uint32]int) map[uint32][]DiskStatus {
+func (s *Status) addDisks(view *clustermap.View, drainedShardCounts map[protocol.DiskID]int) map[protocol.NodeID][]DiskStatus {
 	s.fileSystems = FileSystemSet{}
-	disks := map[uint32][]DiskStatus{}
-	reports := map[uint32]*protocol.DiskReport{}
+	disks := map[protocol.NodeID][]DiskStatus{}
+	reports := map[protocol.DiskID]*protocol.DiskReport{}
 	for _, node := range s.Details.Nodes {
 		for _, report := range node.Disks {
 			if report.DiskId != 0 {

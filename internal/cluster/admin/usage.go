@@ -22,16 +22,17 @@ func GetBucketUsage(ctx context.Context, router *routing.Router, buckets []*prot
 		return nil, nil
 	}
 	var usages []BucketUsage
-	var bucketIDs, allShardIDs []uint32
+	var bucketIDs []protocol.BucketID
+	var allShardIDs []protocol.ShardID
 	for _, bucket := range buckets {
 		usages = append(usages, BucketUsage{Name: bucket.Name, BucketUsage: &protocol.BucketUsage{}})
 		bucketIDs = append(bucketIDs, bucket.Id)
 	}
-	for shardID := range router.View().Settings().ShardCount {
+	for shardID := range protocol.ShardID(router.View().Settings().ShardCount) {
 		allShardIDs = append(allShardIDs, shardID)
 	}
 	var mutex sync.Mutex
-	addUsage := func(ctx context.Context, address string, shardIDs []uint32) ([]*protocol.Redirect, error) {
+	addUsage := func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
 		message := &protocol.GetBucketUsageRequest{ShardIds: shardIDs, BucketIds: bucketIDs}
 		response := new(protocol.GetBucketUsageResponse)
 		request := rpc.Request{Method: protocol.Method_GET_BUCKET_USAGE, Message: message, Response: response}

@@ -109,7 +109,7 @@ func (s *Status) listOutages() (outages []string) {
 
 // countFullShards counts the shards with most of their replicas on full disks.
 func (s *Status) countFullShards() (shardCount int) {
-	isFullByNodeID := map[uint32]bool{}
+	isFullByNodeID := map[protocol.NodeID]bool{}
 	for _, node := range s.Nodes {
 		isFullByNodeID[node.ID] = node.MetadataDisk.IsFull()
 	}

@@ -19,7 +19,7 @@ const (
 )
 
 type heartbeatSource struct {
-	nodeID uint32
+	nodeID protocol.NodeID
 	fill   func(*protocol.HeartbeatRequest)
 }
 
@@ -57,7 +57,7 @@ func (a *Agent) Register(ctx context.Context, node *protocol.Node, disks []*prot
 
 // StartHeartbeats sends a heartbeat now and about once a second afterwards. fill adds the role's reports;
 // it may be nil, and may be called concurrently. A later call replaces nodeID and fill.
-func (a *Agent) StartHeartbeats(nodeID uint32, fill func(*protocol.HeartbeatRequest)) {
+func (a *Agent) StartHeartbeats(nodeID protocol.NodeID, fill func(*protocol.HeartbeatRequest)) {
 	if a.heartbeat.Swap(&heartbeatSource{nodeID: nodeID, fill: fill}) == nil {
 		a.workers.Go(a.runHeartbeats)
 	}

@@ -43,7 +43,7 @@ func startPolling(t *testing.T, peers []testPeer) *Clock {
 	for index, peer := range peers {
 		name := fmt.Sprint("peer-", index)
 		node := &protocol.Node{
-			Epoch: 1, Id: uint32(index + 1), Name: name, Machine: name,
+			Epoch: 1, Id: protocol.NodeID(index + 1), Name: name, Machine: name,
 			Address: cmp.Or(peer.address, name), Role: protocol.Role_ROLE_METADATA,
 		}
 		if peer.isStorage {

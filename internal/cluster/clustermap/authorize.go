@@ -28,7 +28,7 @@ func (v *View) IsAdmin(keyID string) bool {
 
 // Authorize checks an authenticated key's grants on a bucket. Nodes and administrators always pass.
 // An unknown key or bucket gives STALE_MAP. A deleted bucket is checked like any other. v may be nil.
-func (v *View) Authorize(keyID string, bucketID uint32, permission Permission) error {
+func (v *View) Authorize(keyID string, bucketID protocol.BucketID, permission Permission) error {
 	if v != nil {
 		if bucket := v.Bucket(bucketID); bucket != nil {
 			return v.AuthorizeName(keyID, bucket.Name, permission)

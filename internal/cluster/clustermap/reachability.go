@@ -25,7 +25,7 @@ func (v *View) HashUnreachableDisks() uint64 {
 	var diskIDs []byte
 	for _, disk := range v.Disks() {
 		if disk.State != protocol.State_STATE_REMOVED && v.IsDiskUnreachable(disk) {
-			diskIDs = binary.BigEndian.AppendUint32(diskIDs, disk.Id)
+			diskIDs = binary.BigEndian.AppendUint32(diskIDs, uint32(disk.Id))
 		}
 	}
 	return max(xxh3.Hash(diskIDs), 1)

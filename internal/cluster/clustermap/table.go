@@ -66,13 +66,13 @@ func (t *table[ID, Record]) listChanges(afterEpoch uint64) []Record {
 	return changes
 }
 
-type namedRecord interface {
-	GetId() uint32
+type namedRecord[ID ~uint32] interface {
+	GetId() ID
 	GetName() string
 }
 
 // indexNames returns ids with each name mapped to the highest ID that has had it. It copies ids only to change it.
-func indexNames[Record namedRecord](ids map[string]uint32, changes []Record) map[string]uint32 {
+func indexNames[ID ~uint32, Record namedRecord[ID]](ids map[string]ID, changes []Record) map[string]ID {
 	isCopied := false
 	for _, change := range changes {
 		if ids[change.GetName()] >= change.GetId() {
@@ -80,7 +80,7 @@ func indexNames[Record namedRecord](ids map[string]uint32, changes []Record) map
 		}
 		if !isCopied {
 			original := ids
-			ids, isCopied = make(map[string]uint32, len(original)+1), true
+			ids, isCopied = make(map[string]ID, len(original)+1), true
 			maps.Copy(ids, original)
 		}
 		ids[change.GetName()] = change.GetId()

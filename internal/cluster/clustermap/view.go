@@ -15,13 +15,13 @@ import (
 type View struct {
 	epoch     uint64
 	settings  *protocol.Settings
-	nodes     table[uint32, *protocol.Node]
-	disks     table[uint32, *protocol.Disk]
-	groups    table[uint32, *protocol.Group]
-	buckets   table[uint32, *protocol.Bucket]
+	nodes     table[protocol.NodeID, *protocol.Node]
+	disks     table[protocol.DiskID, *protocol.Disk]
+	groups    table[protocol.GroupID, *protocol.Group]
+	buckets   table[protocol.BucketID, *protocol.Bucket]
 	keys      table[string, *protocol.AccessKey]
-	nodeIDs   map[string]uint32
-	bucketIDs map[string]uint32
+	nodeIDs   map[string]protocol.NodeID
+	bucketIDs map[string]protocol.BucketID
 	// prunedEpoch is ClusterMap.pruned_epoch.
 	prunedEpoch    uint64
 	prunedKeyEpoch uint64
@@ -136,7 +136,7 @@ func (v *View) Epoch() uint64 {
 func (v *View) Settings() *protocol.Settings { return v.settings }
 
 // Node returns the node with the given ID.
-func (v *View) Node(id uint32) *protocol.Node {
+func (v *View) Node(id protocol.NodeID) *protocol.Node {
 	// IDs are normally consecutive, which makes the search unnecessary. Disk, Group and Bucket do the same.
 	if records := v.nodes.records; int(id-1) < len(records) && records[id-1].Id == id {
 		return records[id-1]
@@ -156,7 +156,7 @@ func (v *View) NodeByName(name string) *protocol.Node {
 func (v *View) Nodes() []*protocol.Node { return v.nodes.records }
 
 // Disk returns the disk with the given ID.
-func (v *View) Disk(id uint32) *protocol.Disk {
+func (v *View) Disk(id protocol.DiskID) *protocol.Disk {
 	if records := v.disks.records; int(id-1) < len(records) && records[id-1].Id == id {
 		return records[id-1]
 	}
@@ -164,13 +164,15 @@ func (v *View) Disk(id uint32) *protocol.Disk {
 }
 
 // NodeByDisk returns the node that holds a disk.
-func (v *View) NodeByDisk(diskID uint32) *protocol.Node { return v.Node(v.Disk(diskID).GetNodeId()) }
+func (v *View) NodeByDisk(diskID protocol.DiskID) *protocol.Node {
+	return v.Node(v.Disk(diskID).GetNodeId())
+}
 
 // Disks returns every disk.
 func (v *View) Disks() []*protocol.Disk { return v.disks.records }
 
 // Group returns a shard's placement, or that of protocol.ControlGroupID.
-func (v *View) Group(id uint32) *protocol.Group {
+func (v *View) Group(id protocol.GroupID) *protocol.Group {
 	if records := v.groups.records; int(id) < len(records) && records[id].Id == id {
 		return records[id]
 	}
@@ -181,7 +183,7 @@ func (v *View) Group(id uint32) *protocol.Group {
 func (v *View) Groups() []*protocol.Group { return v.groups.records }
 
 // Bucket returns the bucket with the given ID, even if it is deleted.
-func (v *View) Bucket(id uint32) *protocol.Bucket {
+func (v *View) Bucket(id protocol.BucketID) *protocol.Bucket {
 	if records := v.buckets.records; int(id-1) < len(records) && records[id-1].Id == id {
 		return records[id-1]
 	}
@@ -189,7 +191,7 @@ func (v *View) Bucket(id uint32) *protocol.Bucket {
 }
 
 // IsBucketDeleted reports whether the bucket is deleted. id must be 0, or come from this view or an earlier one.
-func (v *View) IsBucketDeleted(id uint32) bool {
+func (v *View) IsBucketDeleted(id protocol.BucketID) bool {
 	bucket := v.Bucket(id)
 	return bucket.GetIsDeleted() || bucket == nil && id != 0 && v.prunedEpoch > 0
 }

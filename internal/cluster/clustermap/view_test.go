@@ -13,13 +13,13 @@ import (
 func TestDeltaBringsAnyOlderViewUpToDate(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		views := []*View{New(&protocol.ClusterMap{Epoch: 1, Settings: &protocol.Settings{Epoch: 1}})}
-		expectedEpochs := map[uint32]uint64{}
+		expectedEpochs := map[protocol.DiskID]uint64{}
 		for epoch := uint64(2); epoch < 12; epoch++ {
 			delta := &protocol.ClusterMap{Epoch: epoch, BaseEpoch: epoch - 1}
 			for _, id := range rapid.SliceOfNDistinct(rapid.Uint32Range(1, 8), 0, 3, rapid.ID).Draw(t, "ids") {
-				delta.Disks = append(delta.Disks, &protocol.Disk{Epoch: epoch, Id: id})
+				delta.Disks = append(delta.Disks, &protocol.Disk{Epoch: epoch, Id: protocol.DiskID(id)})
 				delta.Keys = append(delta.Keys, &protocol.AccessKey{Epoch: epoch, Id: fmt.Sprint(id)})
-				expectedEpochs[id] = epoch
+				expectedEpochs[protocol.DiskID(id)] = epoch
 			}
 			if rapid.Bool().Draw(t, "has_settings") {
 				delta.Settings = &protocol.Settings{Epoch: epoch}
@@ -36,7 +36,7 @@ func TestDeltaBringsAnyOlderViewUpToDate(t *testing.T) {
 			updated, err := older.Apply(latest.Delta(older.Epoch()))
 			require.NoError(t, err)
 			require.True(t, latest.Delta(0).EqualVT(updated.Delta(0)))
-			for id := range uint32(10) {
+			for id := range protocol.DiskID(10) {
 				require.Equal(t, expectedEpochs[id], updated.Disk(id).GetEpoch())
 				require.Equal(t, expectedEpochs[id], updated.Key(fmt.Sprint(id)).GetEpoch())
 			}
@@ -94,10 +94,10 @@ func TestAuthorize(t *testing.T) {
 
 func BenchmarkSmallDeltaOnLargeMap(b *testing.B) {
 	clusterMap := &protocol.ClusterMap{Epoch: 1}
-	for id := uint32(1); id <= 12_000; id++ {
+	for id := protocol.DiskID(1); id <= 12_000; id++ {
 		clusterMap.Disks = append(clusterMap.Disks, &protocol.Disk{Epoch: 1, Id: id})
 		if id <= 1000 {
-			clusterMap.Nodes = append(clusterMap.Nodes, &protocol.Node{Epoch: 1, Id: id, Name: fmt.Sprint(id)})
+			clusterMap.Nodes = append(clusterMap.Nodes, &protocol.Node{Epoch: 1, Id: protocol.NodeID(id), Name: fmt.Sprint(id)})
 		}
 	}
 	view := New(clusterMap)

@@ -12,12 +12,12 @@ import (
 type CacheRing struct {
 	view *clustermap.View
 	// nodeIDs is sorted. It includes servers that are down, so that a failure moves no other assignment.
-	nodeIDs []uint32
+	nodeIDs []protocol.NodeID
 }
 
 // NewCacheRing indexes the active storage servers.
 func NewCacheRing(view *clustermap.View) CacheRing {
-	var nodeIDs []uint32
+	var nodeIDs []protocol.NodeID
 	for _, node := range view.Nodes() {
 		if node.Role == protocol.Role_ROLE_STORAGE && node.State == protocol.State_STATE_ACTIVE {
 			nodeIDs = append(nodeIDs, node.Id)

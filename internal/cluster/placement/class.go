@@ -50,7 +50,7 @@ func HasRoomInClass(disk *protocol.Disk, class protocol.DiskClass) bool {
 }
 
 // PickOnNode returns one of a node's disks that has room in class, or 0.
-func (p *Picker) PickOnNode(nodeID uint32, class protocol.DiskClass) (diskID uint32) {
+func (p *Picker) PickOnNode(nodeID protocol.NodeID, class protocol.DiskClass) (diskID protocol.DiskID) {
 	var totalWeight float64
 	for _, candidate := range p.candidates {
 		if candidate.node.Id != nodeID || !HasRoomInClass(p.view.Disk(candidate.diskID), class) {
@@ -82,8 +82,8 @@ func (p *Picker) addClassPickers() {
 // so that a few of them do not attract all load. The rest goes to the disks of the other servers.
 func (p *Picker) newClassPicker(class protocol.DiskClass) *Picker {
 	var preferred []candidate
-	nodeIDs := map[uint32]bool{}
-	preferredNodeIDs := map[uint32]bool{}
+	nodeIDs := map[protocol.NodeID]bool{}
+	preferredNodeIDs := map[protocol.NodeID]bool{}
 	for _, candidate := range p.candidates {
 		disk := p.view.Disk(candidate.diskID)
 		nodeIDs[disk.NodeId] = true

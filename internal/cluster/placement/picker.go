@@ -30,7 +30,7 @@ type Picker struct {
 }
 
 type candidate struct {
-	diskID uint32
+	diskID protocol.DiskID
 	node   *protocol.Node
 	weight float64
 	// rackShare is the rack's fraction of the weight of all classes.
@@ -100,9 +100,9 @@ func (p *Picker) addCandidates(candidates []candidate, totalWeight float64) {
 // Pick returns count disks that obey the placement rule together with
 // keptDiskIDs, or UNAVAILABLE. isExcluded may be nil. Where possible a rack
 // receives no more than its share of the fragments, rounded up.
-func (p *Picker) Pick(count int, keptDiskIDs []uint32, isExcluded func(diskID uint32) bool) ([]uint32, error) {
+func (p *Picker) Pick(count int, keptDiskIDs []protocol.DiskID, isExcluded func(diskID protocol.DiskID) bool) ([]protocol.DiskID, error) {
 	usedNodes := p.appendNodes(make([]*protocol.Node, 0, protocol.MaxStripeFragments), keptDiskIDs)
-	diskIDs := make([]uint32, 0, count)
+	diskIDs := make([]protocol.DiskID, 0, count)
 	for range count {
 		chosen := p.pickCandidate(usedNodes, count+len(keptDiskIDs), isExcluded)
 		if chosen == nil {
@@ -117,10 +117,10 @@ func (p *Picker) Pick(count int, keptDiskIDs []uint32, isExcluded func(diskID ui
 
 // PickSubstitute returns a disk that can replace diskID in a stripe with otherDiskIDs, in a rack that holds no more
 // of those than the rack of diskID. It returns diskID, which must be in the map, if there is none.
-func (p *Picker) PickSubstitute(diskID uint32, otherDiskIDs []uint32, isExcluded func(diskID uint32) bool) uint32 {
+func (p *Picker) PickSubstitute(diskID protocol.DiskID, otherDiskIDs []protocol.DiskID, isExcluded func(diskID protocol.DiskID) bool) protocol.DiskID {
 	otherNodes := p.appendNodes(nil, otherDiskIDs)
 	maxRackCount, _ := countNeighbors(otherNodes, p.view.NodeByDisk(diskID))
-	chosen := p.pickCandidate(otherNodes, len(otherDiskIDs)+1, func(candidateID uint32) bool {
+	chosen := p.pickCandidate(otherNodes, len(otherDiskIDs)+1, func(candidateID protocol.DiskID) bool {
 		rackCount, _ := countNeighbors(otherNodes, p.view.NodeByDisk(candidateID))
 		return rackCount > maxRackCount || isExcluded(candidateID)
 	})
@@ -132,7 +132,7 @@ func (p *Picker) PickSubstitute(diskID uint32, otherDiskIDs []uint32, isExcluded
 
 // KeepsSpread reports whether one fragment of a stripe on diskIDs can move to targetID without sharing its machine
 // or its rack with more fragments than now. Both of its disks must be in the map.
-func (p *Picker) KeepsSpread(diskIDs []uint32, fragmentIndex int, targetID uint32) bool {
+func (p *Picker) KeepsSpread(diskIDs []protocol.DiskID, fragmentIndex int, targetID protocol.DiskID) bool {
 	source := p.view.NodeByDisk(diskIDs[fragmentIndex])
 	target := p.view.NodeByDisk(targetID)
 	if source == target {
@@ -145,7 +145,7 @@ func (p *Picker) KeepsSpread(diskIDs []uint32, fragmentIndex int, targetID uint3
 }
 
 // appendNodes appends the server of each disk that is in the map.
-func (p *Picker) appendNodes(nodes []*protocol.Node, diskIDs []uint32) []*protocol.Node {
+func (p *Picker) appendNodes(nodes []*protocol.Node, diskIDs []protocol.DiskID) []*protocol.Node {
 	for _, diskID := range diskIDs {
 		if node := p.view.NodeByDisk(diskID); node != nil {
 			nodes = append(nodes, node)
@@ -156,7 +156,7 @@ func (p *Picker) appendNodes(nodes []*protocol.Node, diskIDs []uint32) []*protoc
 
 // pickCandidate spills over to another class if that alone is valid, or spreads the stripe better over the racks.
 func (p *Picker) pickCandidate(
-	usedNodes []*protocol.Node, fragmentCount int, isExcluded func(diskID uint32) bool,
+	usedNodes []*protocol.Node, fragmentCount int, isExcluded func(diskID protocol.DiskID) bool,
 ) *candidate {
 	chosen, penalty := p.drawCandidate(usedNodes, fragmentCount, isExcluded)
 	if penalty == 0 || p.spillPicker == nil {
@@ -172,7 +172,7 @@ func (p *Picker) pickCandidate(
 // drawCandidate returns a valid candidate, or nil with the highest penalty. The penalty is 0 if its rack is below
 // its share of the fragments, and otherwise the number of fragments that the rack has.
 func (p *Picker) drawCandidate(
-	usedNodes []*protocol.Node, fragmentCount int, isExcluded func(diskID uint32) bool,
+	usedNodes []*protocol.Node, fragmentCount int, isExcluded func(diskID protocol.DiskID) bool,
 ) (chosen *candidate, penalty int) {
 	if len(p.candidates) == 0 {
 		return nil, math.MaxInt

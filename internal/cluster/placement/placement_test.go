@@ -16,11 +16,11 @@ import (
 func newMap(nodeCount, diskCount, rackCount int) *protocol.ClusterMap {
 	clusterMap := &protocol.ClusterMap{Epoch: 1, Settings: &protocol.Settings{Epoch: 1}}
 	for index := range nodeCount {
-		node := &protocol.Node{Epoch: 1, Id: uint32(index + 1), Name: fmt.Sprint("node", index), Rack: fmt.Sprint("rack", index%rackCount)}
+		node := &protocol.Node{Epoch: 1, Id: protocol.NodeID(index + 1), Name: fmt.Sprint("node", index), Rack: fmt.Sprint("rack", index%rackCount)}
 		clusterMap.Nodes = append(clusterMap.Nodes, node)
 		for range diskCount {
 			clusterMap.Disks = append(clusterMap.Disks,
-				&protocol.Disk{Epoch: 1, Id: uint32(len(clusterMap.Disks) + 1), NodeId: node.Id, CapacityBytes: 1000, FreeBytes: 1000})
+				&protocol.Disk{Epoch: 1, Id: protocol.DiskID(len(clusterMap.Disks) + 1), NodeId: node.Id, CapacityBytes: 1000, FreeBytes: 1000})
 		}
 	}
 	return clusterMap
@@ -31,12 +31,12 @@ func TestValidateStripe(t *testing.T) {
 	clusterMap.Settings.MaxFragmentsPerRack = 2
 	clusterMap.Nodes[1].Machine, clusterMap.Nodes[5].Machine = "shared", "shared"
 	view := clustermap.New(clusterMap)
-	require.NoError(t, ValidateStripe(view, []uint32{1, 3, 5, 7}))
-	require.ErrorContains(t, ValidateStripe(view, []uint32{1, 2}), `machine "node0"`)
-	require.ErrorContains(t, ValidateStripe(view, []uint32{3, 11}), `machine "shared"`)
-	require.ErrorContains(t, ValidateStripe(view, []uint32{1, 5, 9}), `rack "rack0"`)
-	require.Equal(t, protocol.Code_STALE_MAP, protocol.GetCode(ValidateStripe(view, []uint32{1, 13})))
-	require.Equal(t, protocol.Code_STALE_MAP, protocol.GetCode(ValidateStripe(view, []uint32{1, 1, 13})))
+	require.NoError(t, ValidateStripe(view, []protocol.DiskID{1, 3, 5, 7}))
+	require.ErrorContains(t, ValidateStripe(view, []protocol.DiskID{1, 2}), `machine "node0"`)
+	require.ErrorContains(t, ValidateStripe(view, []protocol.DiskID{3, 11}), `machine "shared"`)
+	require.ErrorContains(t, ValidateStripe(view, []protocol.DiskID{1, 5, 9}), `rack "rack0"`)
+	require.Equal(t, protocol.Code_STALE_MAP, protocol.GetCode(ValidateStripe(view, []protocol.DiskID{1, 13})))
+	require.Equal(t, protocol.Code_STALE_MAP, protocol.GetCode(ValidateStripe(view, []protocol.DiskID{1, 1, 13})))
 }
 
 func TestPickSucceedsExactlyWhenAPlacementExists(t *testing.T) {
@@ -49,8 +49,8 @@ func TestPickSucceedsExactlyWhenAPlacementExists(t *testing.T) {
 			node.Machine = fmt.Sprint(node.Rack, "/", rapid.IntRange(0, 9).Draw(t, "machine"))
 			node.IsDown = rapid.IntRange(0, 5).Draw(t, "down") == 5
 		}
-		isExcluded := func(diskID uint32) bool { return diskID%7 == 0 }
-		isUsable, machinesByRack := map[uint32]bool{}, map[string][]string{}
+		isExcluded := func(diskID protocol.DiskID) bool { return diskID%7 == 0 }
+		isUsable, machinesByRack := map[protocol.DiskID]bool{}, map[string][]string{}
 		for _, disk := range clusterMap.Disks {
 			fault := rapid.IntRange(0, 9).Draw(t, "fault")
 			disk.FreeBytes, disk.IsOffline, disk.State = rapid.Uint64Range(0, 1000).Draw(t, "free"), fault == 6, protocol.State(max(fault-6, 0))
@@ -126,7 +126,7 @@ func TestFallbackPickerIncludesServersMarkedDown(t *testing.T) {
 	clusterMap.Disks[2].State = protocol.State_STATE_DRAINING
 	diskIDs, err := NewFallbackPicker(clustermap.New(clusterMap)).Pick(2, nil, nil)
 	require.NoError(t, err)
-	require.ElementsMatch(t, []uint32{1, 2}, diskIDs)
+	require.ElementsMatch(t, []protocol.DiskID{1, 2}, diskIDs)
 }
 
 func BenchmarkPick(b *testing.B) {
@@ -141,9 +141,9 @@ func BenchmarkPick(b *testing.B) {
 func TestSubstituteKeepsTheSpreadOverRacks(t *testing.T) {
 	// Disks 1 and 4 share a rack.
 	picker := NewPicker(clustermap.New(newMap(6, 1, 3)))
-	require.EqualValues(t, 4, picker.PickSubstitute(1, []uint32{2, 3}, func(diskID uint32) bool { return diskID == 1 }))
-	isInFirstRack := func(diskID uint32) bool { return diskID%3 == 1 }
-	require.EqualValues(t, 1, picker.PickSubstitute(1, []uint32{2, 3}, isInFirstRack))
+	require.EqualValues(t, 4, picker.PickSubstitute(1, []protocol.DiskID{2, 3}, func(diskID protocol.DiskID) bool { return diskID == 1 }))
+	isInFirstRack := func(diskID protocol.DiskID) bool { return diskID%3 == 1 }
+	require.EqualValues(t, 1, picker.PickSubstitute(1, []protocol.DiskID{2, 3}, isInFirstRack))
 }
 
 func TestCachesAreDistinctFromEachOtherAndFromHolders(t *testing.T) {
@@ -157,7 +157,10 @@ func TestCachesAreDistinctFromEachOtherAndFromHolders(t *testing.T) {
 		require.NoError(t, err)
 		stripe := &protocol.Stripe{DiskIds: diskIDs, Checksums: []uint64{rapid.Uint64().Draw(t, "checksum")}}
 		ring := NewCacheRing(view)
-		nodeIDs := slices.Clone(diskIDs)
+		var nodeIDs []protocol.NodeID
+		for _, diskID := range diskIDs {
+			nodeIDs = append(nodeIDs, protocol.NodeID(diskID))
+		}
 		for fragmentIndex := range diskIDs {
 			for cacheIndex := range ring.CountCaches(stripe) {
 				nodeID := ring.GetCache(stripe, fragmentIndex, cacheIndex).Id

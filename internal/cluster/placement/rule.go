@@ -9,7 +9,7 @@ import (
 // ValidateStripe checks that the disks are on distinct machines, with at most
 // max_fragments_per_rack in a rack. An unknown disk is STALE_MAP, whatever else is wrong:
 // other violations reach the log, and would queue a delete that no disk acknowledges.
-func ValidateStripe(view *clustermap.View, diskIDs []uint32) error {
+func ValidateStripe(view *clustermap.View, diskIDs []protocol.DiskID) error {
 	rackLimit := int(view.Settings().MaxFragmentsPerRack)
 	nodes := make([]*protocol.Node, 0, protocol.MaxStripeFragments)
 	for _, diskID := range diskIDs {
@@ -40,7 +40,7 @@ func ValidateStripe(view *clustermap.View, diskIDs []uint32) error {
 }
 
 // CheckReplaced returns ATTEMPT_EXPIRED if one of the disks has been replaced, so that a fragment staged on it is lost.
-func CheckReplaced(view *clustermap.View, diskIDs []uint32) error {
+func CheckReplaced(view *clustermap.View, diskIDs []protocol.DiskID) error {
 	for _, diskID := range diskIDs {
 		if view.Disk(diskID).GetIsReplaced() {
 			return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED, "disk %d was replaced after the staging", diskID)
@@ -51,7 +51,7 @@ func CheckReplaced(view *clustermap.View, diskIDs []uint32) error {
 
 // CheckReturned returns ATTEMPT_EXPIRED if more than m of a new stripe's disks have is_returned set.
 // An operator who mounts their successors again would make that stripe unreadable.
-func CheckReturned(view *clustermap.View, diskIDs []uint32) error {
+func CheckReturned(view *clustermap.View, diskIDs []protocol.DiskID) error {
 	var returnedCount uint32
 	for _, diskID := range diskIDs {
 		if view.Disk(diskID).GetIsReturned() {

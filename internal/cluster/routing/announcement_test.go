@@ -11,8 +11,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-func (c *fakeCluster) announceLeader(nodeID uint32) {
-	c.servers[nodeID].Announce(&protocol.Announcement{LedGroupIds: []uint32{0, protocol.MaxShardCount + 7}})
+func (c *fakeCluster) announceLeader(nodeID protocol.NodeID) {
+	c.servers[nodeID].Announce(&protocol.Announcement{LedGroupIds: []protocol.GroupID{0, protocol.MaxShardCount + 7}})
 }
 
 // newFullyConnectedRouter returns a router that receives the announcements of every server.
@@ -24,7 +24,7 @@ func (c *fakeCluster) newFullyConnectedRouter() *Router {
 }
 
 func TestCallsWaitForAnnouncementInsteadOfPolling(t *testing.T) {
-	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(uint32)) {
+	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(protocol.NodeID)) {
 		const outageTime = 2 * time.Second
 		router := cluster.newFullyConnectedRouter()
 		failNode(1)
@@ -58,7 +58,7 @@ func TestAnnouncementEndsTheRetryDelay(t *testing.T) {
 }
 
 func TestCallFindsLeaderDespiteWrongAndMissingAnnouncements(t *testing.T) {
-	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(uint32)) {
+	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(protocol.NodeID)) {
 		router := cluster.newFullyConnectedRouter()
 		failNode(1)
 		cluster.announceLeader(2)
@@ -71,13 +71,13 @@ func TestCallFindsLeaderDespiteWrongAndMissingAnnouncements(t *testing.T) {
 
 func TestGracefulHandoverDuplicatesNoRequest(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.onPropose = func(ctx context.Context, _ uint32) error {
+		cluster.onPropose = func(ctx context.Context, _ protocol.NodeID) error {
 			cluster.leaderID.Store(2)
 			cluster.announceLeader(2)
 			return async.Sleep(ctx, handoverGracePeriod/2)
 		}
 		router := cluster.newFullyConnectedRouter()
-		for _, expectedNodeID := range []uint32{1, 2} {
+		for _, expectedNodeID := range []protocol.NodeID{1, 2} {
 			nodeID, err := propose(router, time.Minute)
 			require.NoError(t, err)
 			require.Equal(t, expectedNodeID, nodeID)

@@ -26,7 +26,7 @@ const (
 //
 // STALE_MAP is retried too, unless the request (or its Command) names a bucket that the map shows as
 // deleted, which gives BUCKET_NOT_FOUND. A refusal speaks for the last try only: see MayHaveTakenEffect.
-func (r *Router) CallGroup(ctx context.Context, groupID uint32, request rpc.Request) error {
+func (r *Router) CallGroup(ctx context.Context, groupID protocol.GroupID, request rpc.Request) error {
 	cache, err := r.getLeaderCache(ctx, groupID)
 	if err != nil {
 		return err
@@ -235,11 +235,11 @@ func (c *groupCall) checkBucket() error {
 	if c.lastError == nil || protocol.GetCode(c.lastError) != protocol.Code_STALE_MAP || view == nil {
 		return nil
 	}
-	var bucketID uint32
+	var bucketID protocol.BucketID
 	switch message := c.request.Message.(type) {
 	case *protocol.ProposeRequest:
 		bucketID = message.GetCommand().GetBucketId()
-	case interface{ GetBucketId() uint32 }:
+	case interface{ GetBucketId() protocol.BucketID }:
 		bucketID = message.GetBucketId()
 	}
 	if view.IsBucketDeleted(bucketID) {

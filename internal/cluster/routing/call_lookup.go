@@ -15,7 +15,7 @@ import (
 // CallLookup is CallGroup for a lookup. It follows the route of the shard's previous reply, by which a busy leader
 // spreads its lookups over other metadata servers. It modifies lookup. onProvisional may be nil; see rpc.Request.
 func (r *Router) CallLookup(
-	ctx context.Context, shardID uint32, lookup *protocol.LookupRequest, onProvisional func(message []byte),
+	ctx context.Context, shardID protocol.ShardID, lookup *protocol.LookupRequest, onProvisional func(message []byte),
 ) (*protocol.LookupResponse, error) {
 	cache, err := r.getLeaderCache(ctx, shardID)
 	if err != nil {
@@ -101,7 +101,7 @@ func (r *Router) CallWhileResponsive(ctx context.Context, address string, reques
 }
 
 // CallUntilLeaderChange is CallWhileResponsive that also fails when the router learns of a new leader of the group.
-func (r *Router) CallUntilLeaderChange(ctx context.Context, groupID uint32, address string, request rpc.Request) error {
+func (r *Router) CallUntilLeaderChange(ctx context.Context, groupID protocol.GroupID, address string, request rpc.Request) error {
 	cache, err := r.getLeaderCache(ctx, groupID)
 	if err != nil {
 		return err

@@ -15,15 +15,15 @@ const immediateRoundCount = 3
 
 // ShardsCall asks the server at address about shards, and returns those that it did not answer for.
 // It must return once ctx ends, and must keep no part of the answer if it returns an error.
-type ShardsCall = func(ctx context.Context, address string, shardIDs []uint32) ([]*protocol.Redirect, error)
+type ShardsCall = func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error)
 
 // CallShards runs a read-only call concurrently for each leader of the given shards, and repeats it for
 // redirected and failed shards until each is answered exactly once. No call is running when it returns.
 // It fails with the first error that is not retryable, or with UNAVAILABLE when ctx ends.
 //
 // To stop retrying STALE_MAP for a deleted bucket, call returns BUCKET_NOT_FOUND instead.
-func (r *Router) CallShards(ctx context.Context, shardIDs []uint32, call ShardsCall) error {
-	caches := make(map[uint32]*leaderCache, len(shardIDs))
+func (r *Router) CallShards(ctx context.Context, shardIDs []protocol.ShardID, call ShardsCall) error {
+	caches := make(map[protocol.ShardID]*leaderCache, len(shardIDs))
 	for _, shardID := range shardIDs {
 		cache, err := r.getLeaderCache(ctx, shardID)
 		if err != nil {
@@ -50,7 +50,7 @@ func (r *Router) CallShards(ctx context.Context, shardIDs []uint32, call ShardsC
 type multiShardCall struct {
 	router     *Router
 	call       ShardsCall
-	unanswered map[uint32]*leaderCache
+	unanswered map[protocol.ShardID]*leaderCache
 	// gracePeriod is how long a round waits for an unresponsive server. It grows, so that a slow server can finish.
 	gracePeriod time.Duration
 	lastError   error
@@ -59,7 +59,7 @@ type multiShardCall struct {
 // serverQuery is one round's call to one server.
 type serverQuery struct {
 	address     string
-	shardIDs    []uint32
+	shardIDs    []protocol.ShardID
 	cancel      context.CancelFunc
 	silenceTime time.Duration
 	// isAbandoned means that the call was cancelled for its server's silence.
@@ -148,7 +148,7 @@ func (c *multiShardCall) recordResult(query *serverQuery) error {
 		}
 		return nil
 	}
-	hints := make(map[uint32]uint32, len(query.redirects))
+	hints := make(map[protocol.ShardID]protocol.NodeID, len(query.redirects))
 	for _, redirect := range query.redirects {
 		hints[redirect.GetShardId()] = redirect.GetLeaderNodeId()
 	}

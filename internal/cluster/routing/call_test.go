@@ -19,7 +19,7 @@ import (
 const electionTime = 500 * time.Millisecond
 
 func TestCallsFollowElectionWithoutRetryStorm(t *testing.T) {
-	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(uint32)) {
+	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(protocol.NodeID)) {
 		const callCount = 200
 		router := cluster.newFullyConnectedRouter()
 		failNode(1)
@@ -46,7 +46,7 @@ func TestCallsFollowElectionWithoutRetryStorm(t *testing.T) {
 
 func TestLongPollIsSentOnce(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.onPropose = func(ctx context.Context, _ uint32) error { return async.Sleep(ctx, time.Minute) }
+		cluster.onPropose = func(ctx context.Context, _ protocol.NodeID) error { return async.Sleep(ctx, time.Minute) }
 		_, err := propose(cluster.newConnectedRouter(), time.Hour)
 		require.NoError(t, err)
 		require.EqualValues(t, 1, cluster.proposeCount.Load())
@@ -56,7 +56,7 @@ func TestLongPollIsSentOnce(t *testing.T) {
 func TestSlowLeaderReceivesRequestOnce(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		var executionCount atomic.Int64
-		cluster.onPropose = func(context.Context, uint32) error { executionCount.Add(1); return nil }
+		cluster.onPropose = func(context.Context, protocol.NodeID) error { executionCount.Add(1); return nil }
 		router := cluster.newConnectedRouter()
 		cluster.network.SetDelay(getHostName(1), "client", 2*time.Second)
 		nodeID, err := propose(router, time.Minute)
@@ -75,7 +75,7 @@ func TestRetryStopDistinguishesUnknownOutcome(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.NotErrorIs(t, err, &protocol.Error{Code: protocol.Code_UNAVAILABLE})
 
-		for nodeID := range uint32(nodeCount) {
+		for nodeID := range protocol.NodeID(nodeCount) {
 			cluster.network.Crash(getHostName(nodeID + 1))
 		}
 		cluster.network.Resume(getHostName(1))
@@ -88,8 +88,8 @@ func TestRetryStopDistinguishesUnknownOutcome(t *testing.T) {
 }
 
 func TestRefusalAfterUnansweredTryIsUncertain(t *testing.T) {
-	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(uint32)) {
-		cluster.onPropose = func(ctx context.Context, nodeID uint32) error {
+	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(protocol.NodeID)) {
+		cluster.onPropose = func(ctx context.Context, nodeID protocol.NodeID) error {
 			if nodeID == 1 {
 				failNode(1)
 				cluster.leaderID.Store(2)
@@ -111,7 +111,7 @@ func TestOverloadBacksOff(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		router := cluster.newConnectedRouter()
 		endTime := time.Now().Add(5 * time.Second)
-		cluster.onPropose = func(context.Context, uint32) error {
+		cluster.onPropose = func(context.Context, protocol.NodeID) error {
 			if time.Now().Before(endTime) {
 				return protocol.Errorf(protocol.Code_OVERLOADED, "overloaded")
 			}
@@ -125,7 +125,9 @@ func TestOverloadBacksOff(t *testing.T) {
 
 func TestStaleMapIsRetriedUntilBucketIsDeleted(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.onPropose = func(context.Context, uint32) error { return protocol.Errorf(protocol.Code_STALE_MAP, "sealed") }
+		cluster.onPropose = func(context.Context, protocol.NodeID) error {
+			return protocol.Errorf(protocol.Code_STALE_MAP, "sealed")
+		}
 		router := cluster.newConnectedRouter()
 		startTime := time.Now()
 		time.AfterFunc(time.Second, func() {
@@ -149,14 +151,14 @@ func TestWrongSecretIsNotRetriedForever(t *testing.T) {
 }
 
 func TestCallShardsAnswersEachShardOnce(t *testing.T) {
-	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(uint32)) {
+	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(protocol.NodeID)) {
 		router := cluster.newConnectedRouter()
 		failNode(1)
 		time.AfterFunc(electionTime, func() { cluster.leaderID.Store(3) })
 		var mutex sync.Mutex
-		var answeredIDs []uint32
-		shardIDs, startTime := []uint32{0, 1, 2, 3, 4, 5}, time.Now()
-		require.NoError(t, router.CallShards(t.Context(), shardIDs, func(ctx context.Context, address string, shardIDs []uint32) ([]*protocol.Redirect, error) {
+		var answeredIDs []protocol.ShardID
+		shardIDs, startTime := []protocol.ShardID{0, 1, 2, 3, 4, 5}, time.Now()
+		require.NoError(t, router.CallShards(t.Context(), shardIDs, func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
 			response := new(protocol.ListObjectsResponse)
 			_, err := router.Pool().Call(ctx, address, rpc.Request{
 				Method: protocol.Method_LIST_OBJECTS, Message: &protocol.ListObjectsRequest{ShardIds: shardIDs}, Response: response,
@@ -175,7 +177,7 @@ func TestCallShardsAnswersEachShardOnce(t *testing.T) {
 
 func TestCallShardsStopsAtFinalError(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		err := cluster.newConnectedRouter().CallShards(t.Context(), []uint32{0, 1}, func(ctx context.Context, _ string, shardIDs []uint32) ([]*protocol.Redirect, error) {
+		err := cluster.newConnectedRouter().CallShards(t.Context(), []protocol.ShardID{0, 1}, func(ctx context.Context, _ string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
 			if shardIDs[0] == 0 {
 				return nil, async.Sleep(ctx, time.Hour)
 			}

@@ -25,8 +25,8 @@ const (
 
 var nodeCredential = rpc.Credential{KeyID: protocol.NodeKeyID, Secret: "node-secret"}
 
-func getHostName(nodeID uint32) string { return fmt.Sprintf("metadata%d", nodeID) }
-func getAddress(nodeID uint32) string  { return getHostName(nodeID) + ":1" }
+func getHostName(nodeID protocol.NodeID) string { return fmt.Sprintf("metadata%d", nodeID) }
+func getAddress(nodeID protocol.NodeID) string  { return getHostName(nodeID) + ":1" }
 
 // fakeCluster is three metadata servers in which one node leads every group.
 type fakeCluster struct {
@@ -35,7 +35,7 @@ type fakeCluster struct {
 	// leaderID is 0 during an election.
 	leaderID atomic.Uint32
 	// onPropose, if set, decides the leader's answer to PROPOSE.
-	onPropose    func(ctx context.Context, nodeID uint32) error
+	onPropose    func(ctx context.Context, nodeID protocol.NodeID) error
 	proposeCount atomic.Int64
 	getMapCount  atomic.Int64
 	// servers is indexed by node ID.
@@ -53,13 +53,13 @@ func runCluster(t *testing.T, test func(t *testing.T, cluster *fakeCluster)) {
 		cluster.leaderID.Store(1)
 		genesis := &protocol.ClusterMap{Epoch: 1, Buckets: []*protocol.Bucket{{Epoch: 1, Id: 1, Name: "runs"}}}
 		var replicas []*protocol.Replica
-		for nodeID := uint32(1); nodeID <= nodeCount; nodeID++ {
+		for nodeID := protocol.NodeID(1); nodeID <= nodeCount; nodeID++ {
 			genesis.Nodes = append(genesis.Nodes, &protocol.Node{Epoch: 1, Id: nodeID, Role: protocol.Role_ROLE_METADATA, Address: getAddress(nodeID)})
 			replicas = append(replicas, &protocol.Replica{Id: protocol.NewReplicaID(nodeID, 1)})
 			cluster.startServer(nodeID)
 		}
-		for shardID := range uint32(shardCount) {
-			genesis.Groups = append(genesis.Groups, &protocol.Group{Epoch: 1, Id: shardID, Replicas: replicas, PreferredLeaderNodeId: shardID%nodeCount + 1})
+		for shardID := range protocol.ShardID(shardCount) {
+			genesis.Groups = append(genesis.Groups, &protocol.Group{Epoch: 1, Id: shardID, Replicas: replicas, PreferredLeaderNodeId: protocol.NodeID(shardID%nodeCount + 1)})
 		}
 		genesis.Groups = append(genesis.Groups, &protocol.Group{Epoch: 1, Id: protocol.ControlGroupID, Replicas: replicas, PreferredLeaderNodeId: 1})
 		cluster.publish(genesis, 1, 2, 3)
@@ -68,7 +68,7 @@ func runCluster(t *testing.T, test func(t *testing.T, cluster *fakeCluster)) {
 }
 
 // publish commits a change, which only the given servers' caches receive.
-func (c *fakeCluster) publish(delta *protocol.ClusterMap, nodeIDs ...uint32) {
+func (c *fakeCluster) publish(delta *protocol.ClusterMap, nodeIDs ...protocol.NodeID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	view, err := c.views[0].Apply(delta)
@@ -84,22 +84,22 @@ func (c *fakeCluster) getView(index uint32) *clustermap.View {
 	return c.views[index]
 }
 
-func (c *fakeCluster) checkLeader(nodeID uint32) error {
-	if leaderID := c.leaderID.Load(); leaderID != nodeID {
+func (c *fakeCluster) checkLeader(nodeID protocol.NodeID) error {
+	if leaderID := protocol.NodeID(c.leaderID.Load()); leaderID != nodeID {
 		return &protocol.Error{Code: protocol.Code_NOT_LEADER, Message: "not leader", LeaderNodeId: leaderID}
 	}
 	return nil
 }
 
-func (c *fakeCluster) startServer(nodeID uint32) {
+func (c *fakeCluster) startServer(nodeID protocol.NodeID) {
 	server := rpc.NewServer(rpc.ServerOptions{GetSecrets: func(context.Context, string) ([]string, error) { return []string{nodeCredential.Secret}, nil }})
 	rpc.Handle(server, protocol.Method_WATCH_MAP, rpc.AccessKey, func(ctx context.Context, _ *rpc.Call, request *protocol.WatchMapRequest) (rpc.Message, error) {
-		for waitMs := uint32(0); waitMs < request.WaitMs && c.getView(nodeID).Epoch() <= request.KnownEpoch; waitMs += 10 {
+		for waitMs := uint32(0); waitMs < request.WaitMs && c.getView(uint32(nodeID)).Epoch() <= request.KnownEpoch; waitMs += 10 {
 			if err := async.Sleep(ctx, 10*time.Millisecond); err != nil {
 				return nil, err
 			}
 		}
-		return c.getView(nodeID).Delta(request.KnownEpoch), nil
+		return c.getView(uint32(nodeID)).Delta(request.KnownEpoch), nil
 	})
 	rpc.Handle(server, protocol.Method_GET_MAP, rpc.AccessKey, func(_ context.Context, _ *rpc.Call, request *protocol.GetMapRequest) (rpc.Message, error) {
 		c.getMapCount.Add(1)
@@ -115,7 +115,7 @@ func (c *fakeCluster) startServer(nodeID uint32) {
 	})
 	rpc.Handle(server, protocol.Method_LIST_OBJECTS, rpc.AccessKey, func(_ context.Context, _ *rpc.Call, request *protocol.ListObjectsRequest) (rpc.Message, error) {
 		response := new(protocol.ListObjectsResponse)
-		if leaderID := c.leaderID.Load(); leaderID != nodeID {
+		if leaderID := protocol.NodeID(c.leaderID.Load()); leaderID != nodeID {
 			for _, shardID := range request.ShardIds {
 				response.Redirects = append(response.Redirects, &protocol.Redirect{ShardId: shardID, LeaderNodeId: leaderID})
 			}
@@ -129,7 +129,7 @@ func (c *fakeCluster) startServer(nodeID uint32) {
 	c.servers[nodeID] = server
 }
 
-func (c *fakeCluster) newRouter(credential rpc.Credential, seedIDs ...uint32) *Router {
+func (c *fakeCluster) newRouter(credential rpc.Credential, seedIDs ...protocol.NodeID) *Router {
 	options := Options{Credential: credential, Network: c.network.Host("client")}
 	for _, nodeID := range seedIDs {
 		options.MetadataAddresses = append(options.MetadataAddresses, getAddress(nodeID))
@@ -148,7 +148,7 @@ func (c *fakeCluster) newConnectedRouter() *Router {
 }
 
 // propose calls shard 0 and returns the node that answered.
-func propose(router *Router, timeout time.Duration) (nodeID uint32, err error) {
+func propose(router *Router, timeout time.Duration) (nodeID protocol.NodeID, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	response := new(protocol.Redirect)
@@ -159,14 +159,14 @@ func propose(router *Router, timeout time.Duration) (nodeID uint32, err error) {
 }
 
 // runWithEachFault runs test for each way in which a host can fail.
-func runWithEachFault(t *testing.T, test func(t *testing.T, cluster *fakeCluster, failNode func(nodeID uint32))) {
+func runWithEachFault(t *testing.T, test func(t *testing.T, cluster *fakeCluster, failNode func(nodeID protocol.NodeID))) {
 	for name, inject := range map[string]func(*simnet.Network, string){
 		"killed": (*simnet.Network).Crash, "paused": (*simnet.Network).Stall,
 		"partitioned": (*simnet.Network).Isolate, "powered_off": (*simnet.Network).PowerOff,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(t *testing.T, cluster *fakeCluster) {
-				test(t, cluster, func(nodeID uint32) { inject(cluster.network, getHostName(nodeID)) })
+				test(t, cluster, func(nodeID protocol.NodeID) { inject(cluster.network, getHostName(nodeID)) })
 			})
 		})
 	}

@@ -28,7 +28,7 @@ const (
 
 // leaderCache tracks the leader of one group.
 type leaderCache struct {
-	groupID uint32
+	groupID protocol.GroupID
 	// address points to the probable leader's address, or to "" if there is none.
 	address      atomic.Pointer[string]
 	probeLimiter *rate.Limiter
@@ -47,7 +47,7 @@ type leaderCache struct {
 }
 
 // getLeaderCache waits for the first map, unless the group is the control group, which the seeds lead to.
-func (r *Router) getLeaderCache(ctx context.Context, groupID uint32) (*leaderCache, error) {
+func (r *Router) getLeaderCache(ctx context.Context, groupID protocol.GroupID) (*leaderCache, error) {
 	slot := &r.leaders[min(groupID, protocol.MaxShardCount)]
 	if cache := slot.Load(); cache != nil && cache.groupID == groupID {
 		return cache, nil
@@ -73,7 +73,7 @@ func (r *Router) getLeaderCache(ctx context.Context, groupID uint32) (*leaderCac
 }
 
 // GetLeaderAddress returns the probable leader of a shard, or "" if none is known. The router must have a map.
-func (r *Router) GetLeaderAddress(shardID uint32) string {
+func (r *Router) GetLeaderAddress(shardID protocol.ShardID) string {
 	cache, err := r.getLeaderCache(r.ctx, shardID)
 	if err != nil {
 		return ""
@@ -155,14 +155,14 @@ func (r *Router) getUsableLeader(cache *leaderCache) string {
 }
 
 // isNodeAt reports whether the cached map has the node at address.
-func (r *Router) isNodeAt(nodeID uint32, address string) bool {
+func (r *Router) isNodeAt(nodeID protocol.NodeID, address string) bool {
 	view := r.View()
 	return (view != nil) && (view.Node(nodeID).GetAddress() == address)
 }
 
 // recordRedirect notes that the server at address does not lead. Its hint is followed unless a usable
 // leader is known or the hint names an unresponsive server, as followers do until the next election.
-func (r *Router) recordRedirect(cache *leaderCache, address string, leaderNodeID uint32) {
+func (r *Router) recordRedirect(cache *leaderCache, address string, leaderNodeID protocol.NodeID) {
 	cache.forget(address)
 	view := r.View()
 	if view == nil || leaderNodeID == 0 || r.getUsableLeader(cache) != "" {
@@ -174,7 +174,7 @@ func (r *Router) recordRedirect(cache *leaderCache, address string, leaderNodeID
 }
 
 // listCandidates returns the group's responsive replicas or, if there is none, all that might lead.
-func (r *Router) listCandidates(groupID uint32) []string {
+func (r *Router) listCandidates(groupID protocol.GroupID) []string {
 	var addresses []string
 	if view := r.View(); view != nil {
 		for _, replica := range view.Group(groupID).GetReplicas() {

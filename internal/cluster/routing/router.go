@@ -216,7 +216,7 @@ func (r *Router) addSubscriber(includesAnnouncements bool) (changed <-chan struc
 
 // Authorize checks a key's grant in the cached map, without blocking. It prompts a refresh
 // if the map lacks the key or the bucket.
-func (r *Router) Authorize(keyID string, bucketID uint32, permission clustermap.Permission) error {
+func (r *Router) Authorize(keyID string, bucketID protocol.BucketID, permission clustermap.Permission) error {
 	err := r.View().Authorize(keyID, bucketID, permission)
 	if err != nil && protocol.GetCode(err) == protocol.Code_STALE_MAP {
 		r.PromptRefresh()

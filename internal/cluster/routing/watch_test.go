@@ -18,7 +18,7 @@ func newKeyDelta(epoch uint64, isRevoked bool) *protocol.ClusterMap {
 }
 
 func TestFirstFetchSkipsFailedSeeds(t *testing.T) {
-	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(uint32)) {
+	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(protocol.NodeID)) {
 		failNode(1)
 		failNode(2)
 		for range 10 {
@@ -31,7 +31,7 @@ func TestFirstFetchSkipsFailedSeeds(t *testing.T) {
 }
 
 func TestWatcherLeavesStaleAndFailedServers(t *testing.T) {
-	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(uint32)) {
+	runWithEachFault(t, func(t *testing.T, cluster *fakeCluster, failNode func(protocol.NodeID)) {
 		router := cluster.newRouter(nodeCredential, 1)
 		_, err := router.WaitForView(t.Context(), 1)
 		require.NoError(t, err)

@@ -29,7 +29,7 @@ type Manifest struct {
 	GenesisID  uint64 `json:"genesis_id,string"`
 	ShardCount uint32 `json:"shard_count"`
 	// Groups is keyed by shard ID or protocol.ControlGroupID. It lacks the groups whose first copy is unfinished.
-	Groups map[uint32]Group `json:"groups"`
+	Groups map[protocol.GroupID]Group `json:"groups"`
 }
 
 // Group describes the copy of one Raft group.
@@ -95,7 +95,7 @@ func decodeManifest(contents []byte) (Manifest, error) {
 	return manifest, err
 }
 
-func formatGroupName(groupID uint32) string {
+func formatGroupName(groupID protocol.GroupID) string {
 	if groupID == protocol.ControlGroupID {
 		return "control"
 	}

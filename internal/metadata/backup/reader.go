@@ -38,7 +38,7 @@ func Open(fileSystem vfs.FS, directory string) (*Reader, error) {
 //
 // The result describes the copy that was read, which is newer than r.Groups[groupID] if a backup has replaced that.
 func (r *Reader) MaterializeGroup(
-	ctx context.Context, groupID uint32, db *pebble.DB, machine multiraft.StateMachine,
+	ctx context.Context, groupID protocol.GroupID, db *pebble.DB, machine multiraft.StateMachine,
 ) (Group, error) {
 	files, err := r.openGroup(groupID)
 	if err != nil {
@@ -98,7 +98,7 @@ func (f groupFiles) close() {
 }
 
 // openGroup opens the copy that r.Manifest names or, if a running backup has replaced it, its successor.
-func (r *Reader) openGroup(groupID uint32) (groupFiles, error) {
+func (r *Reader) openGroup(groupID protocol.GroupID) (groupFiles, error) {
 	group, exists := r.Groups[groupID]
 	if !exists {
 		return groupFiles{}, fmt.Errorf("the backup in %s is incomplete: it has no copy of %s",

@@ -9,6 +9,8 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // changeOverheadBytes is the size of a Change and of its element of Log.order, with the slices' unused capacity.
@@ -16,7 +18,7 @@ const changeOverheadBytes = 128
 
 // Change is one commit. It is immutable.
 type Change struct {
-	BucketID uint32
+	BucketID protocol.BucketID
 	Key      string
 	Version  uint64
 	// EncodedObject is the object field of a protocol.WatchEvent.
@@ -66,7 +68,7 @@ type Log struct {
 }
 
 type changeReference struct {
-	shardID   uint32
+	shardID   protocol.ShardID
 	sizeBytes uint32
 	version   uint64
 }
@@ -77,7 +79,7 @@ func New(maxBytes int64) *Log {
 }
 
 // getReplicaLocked returns a pointer that is valid until its next call.
-func (l *Log) getReplicaLocked(shardID uint32) *replicaLog {
+func (l *Log) getReplicaLocked(shardID protocol.ShardID) *replicaLog {
 	for int(shardID) >= len(l.replicas) {
 		l.replicas = append(l.replicas, replicaLog{})
 	}
@@ -85,7 +87,7 @@ func (l *Log) getReplicaLocked(shardID uint32) *replicaLog {
 }
 
 // ResetReplica records that a replica has loaded the state after appliedIndex, at its start or from a snapshot.
-func (l *Log) ResetReplica(shardID uint32, appliedIndex uint64) {
+func (l *Log) ResetReplica(shardID protocol.ShardID, appliedIndex uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.wakeAllLocked()
@@ -96,7 +98,7 @@ func (l *Log) ResetReplica(shardID uint32, appliedIndex uint64) {
 }
 
 // SetLeader records whether the server leads a shard. Only a leader's commits wake subscriptions.
-func (l *Log) SetLeader(shardID uint32, isLeader bool) {
+func (l *Log) SetLeader(shardID protocol.ShardID, isLeader bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !isLeader {
@@ -107,7 +109,7 @@ func (l *Log) SetLeader(shardID uint32, isLeader bool) {
 
 // AppendChanges records all commits of a replica since its previous call or reset, up to appliedIndex.
 // It does not retain the slice.
-func (l *Log) AppendChanges(shardID uint32, changes []Change, appliedIndex uint64) {
+func (l *Log) AppendChanges(shardID protocol.ShardID, changes []Change, appliedIndex uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	replica := l.getReplicaLocked(shardID)

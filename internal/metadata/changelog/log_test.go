@@ -20,14 +20,16 @@ type logModel struct {
 	subscriptions  []*Subscription
 }
 
-func drawShardID(t *rapid.T) uint32 { return rapid.Uint32Max(modelShardCount-1).Draw(t, "shard_id") }
+func drawShardID(t *rapid.T) protocol.ShardID {
+	return protocol.ShardID(rapid.Uint32Max(modelShardCount-1).Draw(t, "shard_id"))
+}
 
 // drawChanges applies commits to the model only.
-func (m *logModel) drawChanges(t *rapid.T, shardID uint32) (changes []Change) {
+func (m *logModel) drawChanges(t *rapid.T, shardID protocol.ShardID) (changes []Change) {
 	for range rapid.IntRange(0, 3).Draw(t, "change_count") {
 		m.appliedIndexes[shardID] += rapid.Uint64Range(1, 2).Draw(t, "index_step")
 		changes = append(changes, Change{
-			BucketID: rapid.Uint32Max(1).Draw(t, "bucket_id"), Key: rapid.StringMatching("[ab]{1,3}").Draw(t, "key"),
+			BucketID: protocol.BucketID(rapid.Uint32Max(1).Draw(t, "bucket_id")), Key: rapid.StringMatching("[ab]{1,3}").Draw(t, "key"),
 			Version: m.appliedIndexes[shardID],
 		})
 	}
@@ -77,7 +79,7 @@ func TestLogAgreesWithCompleteHistory(t *testing.T) {
 	const maxChangeCount = 6
 	rapid.Check(t, func(t *rapid.T) {
 		m := &logModel{log: New(maxChangeCount * changeOverheadBytes)}
-		for shardID := range uint32(modelShardCount) {
+		for shardID := range protocol.ShardID(modelShardCount) {
 			m.log.ResetReplica(shardID, 0)
 			m.log.SetLeader(shardID, true)
 		}

@@ -11,7 +11,7 @@ const maxSubscriptionCount = 20_000
 
 // Filter selects the keys of a bucket that have both Prefix and Suffix, which may overlap.
 type Filter struct {
-	BucketID       uint32
+	BucketID       protocol.BucketID
 	Prefix, Suffix string
 }
 
@@ -39,12 +39,12 @@ type waiterGroup struct {
 type waiterIndex struct {
 	groups map[Filter]*waiterGroup
 	// groupCounts is keyed by bucket ID. It has no empty map and no count of 0.
-	groupCounts       map[uint32]map[filterLengths]int
+	groupCounts       map[protocol.BucketID]map[filterLengths]int
 	subscriptionCount int
 }
 
 func newWaiterIndex() waiterIndex {
-	return waiterIndex{groups: map[Filter]*waiterGroup{}, groupCounts: map[uint32]map[filterLengths]int{}}
+	return waiterIndex{groups: map[Filter]*waiterGroup{}, groupCounts: map[protocol.BucketID]map[filterLengths]int{}}
 }
 
 func (w *waiterIndex) getOrAddGroup(filter Filter) *waiterGroup {

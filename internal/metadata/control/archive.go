@@ -26,7 +26,7 @@ func archivePrunedBuckets(batch *pebble.Batch, previous, next *clustermap.View) 
 		if !bucket.IsDeleted || (next.Bucket(bucket.Id) != nil) {
 			continue
 		}
-		mapKey := makeRowKey(rowBucket, binary.BigEndian.AppendUint32(nil, bucket.Id))
+		mapKey := makeRowKey(rowBucket, binary.BigEndian.AppendUint32(nil, uint32(bucket.Id)))
 		err = errors.Join(err, batch.Delete(mapKey, nil))
 		if next.Settings().Revision >= protocol.Revision1 {
 			value, encodeErr := encodeMap(&protocol.ClusterMap{Buckets: []*protocol.Bucket{bucket}})

@@ -35,10 +35,10 @@ func TestRecoveredArchiveHoldsOnlyReusableIDs(t *testing.T) {
 	require.NoError(t, batch.Commit(pebble.NoSync))
 
 	recoveredMap := newMap(&protocol.Bucket{Id: 5, Name: "recovered-5"})
-	hasSeal := func(bucketID uint32, _ uint64) bool { return bucketID != unsealedID }
+	hasSeal := func(bucketID protocol.BucketID, _ uint64) bool { return bucketID != unsealedID }
 	require.NoError(t, RecoverArchive(db, recoveredMap, hasSeal))
 
-	expectedIDs := map[string]uint32{
+	expectedIDs := map[string]protocol.BucketID{
 		"archived": 1, "pruned-after-copy": 3, "unsealed": 0, "id-in-use": 0, "deleted-after-copy": 0,
 	}
 	for name, expectedID := range expectedIDs {

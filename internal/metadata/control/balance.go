@@ -22,13 +22,13 @@ type balancer struct {
 	// candidates are the nodes that may receive a replica.
 	candidates []*protocol.Node
 	// replicaCounts is by node ID, as it will be when the unfinished changes end.
-	replicaCounts map[uint32]int
+	replicaCounts map[protocol.NodeID]int
 	// links breaks ties in favor of existing Raft peers. Only genesis sets it.
 	links linkSet
 }
 
 func newBalancer(d *draft, candidates []*protocol.Node) *balancer {
-	b := &balancer{draft: d, candidates: candidates, replicaCounts: map[uint32]int{}}
+	b := &balancer{draft: d, candidates: candidates, replicaCounts: map[protocol.NodeID]int{}}
 	for _, group := range d.Groups {
 		for _, replica := range listMembers(group) {
 			if !b.isStale(replica) {
@@ -65,7 +65,7 @@ func (b *balancer) isHealthy(replica *protocol.Replica, report *protocol.GroupRe
 }
 
 // balance makes at most one membership change per group. A group without a report may have no quorum, and is not changed.
-func (b *balancer) balance(reports map[uint32]*protocol.GroupReport, load loadObservation) {
+func (b *balancer) balance(reports map[protocol.ShardID]*protocol.GroupReport, load loadObservation) {
 	var stableGroups []*protocol.Group
 	unfinishedCount := 0
 	for _, group := range b.Groups {

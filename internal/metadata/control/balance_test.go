@@ -18,9 +18,9 @@ import (
 // multiraft does. Unlike multiraft, it does not check that the new voters have a quorum: the planner must.
 type raftModel struct {
 	*mapFixture
-	groups map[uint32]*modelGroup
+	groups map[protocol.GroupID]*modelGroup
 	// silences holds the nodes that are not running.
-	silences map[uint32]time.Duration
+	silences map[protocol.NodeID]time.Duration
 	// addedCount is the number of replicas that needed a snapshot.
 	addedCount int
 	load       loadObservation
@@ -34,7 +34,7 @@ type modelGroup struct {
 func newRaftModel(t require.TestingT, settings *protocol.Settings, racks ...string) *raftModel {
 	m := &raftModel{
 		mapFixture: &mapFixture{t: t, View: clustermap.New(newTestGenesis(settings, racks...))},
-		groups:     map[uint32]*modelGroup{}, silences: map[uint32]time.Duration{},
+		groups:     map[protocol.GroupID]*modelGroup{}, silences: map[protocol.NodeID]time.Duration{},
 	}
 	for _, group := range m.Groups() {
 		m.groups[group.Id] = &modelGroup{voters: listReplicaIDs(group.Replicas)}
@@ -50,7 +50,7 @@ func listReplicaIDs(replicas []*protocol.Replica) (ids []uint64) {
 }
 
 // filterRunning keeps the replicas whose node runs with their store. A node destroys a replica that the map drops.
-func (m *raftModel) filterRunning(groupID uint32, ids []uint64) []uint64 {
+func (m *raftModel) filterRunning(groupID protocol.GroupID, ids []uint64) []uint64 {
 	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool {
 		replica := findRecord(m.Group(groupID).Replicas, func(replica *protocol.Replica) bool { return replica.Id == id })
 		require.NotNil(m.t, replica, "the map dropped replica %x, which is in the configuration of group %d", id, groupID)
@@ -59,7 +59,7 @@ func (m *raftModel) filterRunning(groupID uint32, ids []uint64) []uint64 {
 	})
 }
 
-func (m *raftModel) hasQuorum(groupID uint32) bool {
+func (m *raftModel) hasQuorum(groupID protocol.GroupID) bool {
 	voters := m.groups[groupID].voters
 	return 2*len(m.filterRunning(groupID, voters)) > len(voters)
 }
@@ -131,7 +131,7 @@ func (m *raftModel) runUntilStable() int {
 	return lastChange
 }
 
-func (m *raftModel) emptyNode(nodeID uint32) {
+func (m *raftModel) emptyNode(nodeID protocol.NodeID) {
 	node := m.Node(nodeID).CloneVT()
 	node.StoreId++
 	node.Revision = protocol.LatestRevision
@@ -144,7 +144,7 @@ func (m *raftModel) requireFullyReplicated() {
 		ids := listReplicaIDs(group.Replicas)
 		require.Len(m.t, ids, int(m.Settings().ReplicaCount))
 		require.ElementsMatch(m.t, ids, m.filterRunning(group.Id, m.groups[group.Id].voters))
-		nodeIDs := map[uint32]bool{}
+		nodeIDs := map[protocol.NodeID]bool{}
 		for _, replica := range group.Replicas {
 			nodeIDs[replica.NodeID()] = true
 			require.Equal(m.t, stateActive, m.Node(replica.NodeID()).State)
@@ -155,14 +155,14 @@ func (m *raftModel) requireFullyReplicated() {
 }
 
 func (m *raftModel) requireBalanced(expectedNodeCount int) {
-	replicaCounts, leaderCounts := map[uint32]int{}, map[uint32]int{}
+	replicaCounts, leaderCounts := map[protocol.NodeID]int{}, map[protocol.NodeID]int{}
 	for _, group := range m.Groups() {
 		leaderCounts[group.PreferredLeaderNodeId]++
 		for _, replica := range group.Replicas {
 			replicaCounts[replica.NodeID()]++
 		}
 	}
-	for maxSpread, counts := range map[int]map[uint32]int{1: replicaCounts, 2: leaderCounts} {
+	for maxSpread, counts := range map[int]map[protocol.NodeID]int{1: replicaCounts, 2: leaderCounts} {
 		require.Len(m.t, counts, expectedNodeCount)
 		values := slices.Collect(maps.Values(counts))
 		require.LessOrEqual(m.t, slices.Max(values)-slices.Min(values), maxSpread, "counts: %v", counts)
@@ -287,7 +287,7 @@ func TestLostServerIsReinstatedWhenItsSuccessorFails(t *testing.T) {
 	successorID := m.register(newMetadataNode(4, "")).NodeId
 	m.runRounds(2)
 	require.NotZero(t, m.addedCount)
-	m.silences = map[uint32]time.Duration{successorID: 0}
+	m.silences = map[protocol.NodeID]time.Duration{successorID: 0}
 	m.runUntilStable()
 	m.requireFullyReplicated()
 }
@@ -355,7 +355,7 @@ func TestBalancerConvergesAfterRandomFaults(t *testing.T) {
 		rackGenerator := rapid.SampledFrom([]string{"a", "b", "c"})
 		m := newRaftModel(t, settings, rapid.SliceOfN(rackGenerator, int(settings.ReplicaCount), 6).Draw(t, "racks")...)
 		for range rapid.IntRange(1, 30).Draw(t, "fault_count") {
-			node := m.Node(rapid.Uint32Range(1, uint32(len(m.Nodes()))).Draw(t, "node_id"))
+			node := m.Node(protocol.NodeID(rapid.Uint32Range(1, uint32(len(m.Nodes()))).Draw(t, "node_id")))
 			switch action := rapid.IntRange(0, 5).Draw(t, "action"); {
 			case node.State == stateRemoved:
 			case action == 0:
@@ -383,7 +383,7 @@ func TestBalancerConvergesAfterRandomFaults(t *testing.T) {
 }
 
 // stopIfTolerated stops a node unless a group's present voters, or its members, would lose their majority.
-func (m *raftModel) stopIfTolerated(nodeID uint32) bool {
+func (m *raftModel) stopIfTolerated(nodeID protocol.NodeID) bool {
 	if _, isStopped := m.silences[nodeID]; isStopped {
 		return true
 	}

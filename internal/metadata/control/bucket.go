@@ -15,14 +15,14 @@ const (
 	maxPrunableBuckets = 4096
 )
 
-func searchBuckets(buckets []*protocol.Bucket, id uint32) (index int, isFound bool) {
-	return slices.BinarySearchFunc(buckets, id, func(bucket *protocol.Bucket, id uint32) int {
+func searchBuckets(buckets []*protocol.Bucket, id protocol.BucketID) (index int, isFound bool) {
+	return slices.BinarySearchFunc(buckets, id, func(bucket *protocol.Bucket, id protocol.BucketID) int {
 		return cmp.Compare(bucket.Id, id)
 	})
 }
 
 // findBucket returns the bucket with the given ID, or nil.
-func findBucket(buckets []*protocol.Bucket, id uint32) *protocol.Bucket {
+func findBucket(buckets []*protocol.Bucket, id protocol.BucketID) *protocol.Bucket {
 	index, isFound := searchBuckets(buckets, id)
 	if !isFound {
 		return nil
@@ -50,7 +50,7 @@ func listChangedBuckets(before, after []*protocol.Bucket) (changed []*protocol.B
 }
 
 // getNextBucketID never repeats an ID, because the record with the highest ID is never dropped.
-func getNextBucketID(buckets []*protocol.Bucket) uint32 {
+func getNextBucketID(buckets []*protocol.Bucket) protocol.BucketID {
 	if len(buckets) == 0 {
 		return 1
 	}

@@ -46,7 +46,7 @@ func (f *mapFixture) drainNode(name string) error {
 	return f.commit(func(d *draft) error { return d.drainNode(request, newObservation()) })
 }
 
-func (f *mapFixture) drainDisk(diskID uint32) error {
+func (f *mapFixture) drainDisk(diskID protocol.DiskID) error {
 	request := &protocol.DrainDiskRequest{DiskId: diskID}
 	return f.commit(func(d *draft) error { return d.drainDisk(request, newObservation()) })
 }
@@ -114,7 +114,7 @@ func TestBucketCountIsLimited(t *testing.T) {
 	d := newDraft(newMapFixture(t).Delta(0))
 	d.rows = emptyRows{}
 	for index := range MaxBucketCount - 1 {
-		d.Buckets = append(d.Buckets, &protocol.Bucket{Id: uint32(index + 1), Name: fmt.Sprint("bucket-", index)})
+		d.Buckets = append(d.Buckets, &protocol.Bucket{Id: protocol.BucketID(index + 1), Name: fmt.Sprint("bucket-", index)})
 	}
 	require.NoError(t, d.createBucket(&protocol.CreateBucketRequest{Name: "last", RequestId: []byte{1}}, 1))
 	require.ErrorContains(t, d.createBucket(&protocol.CreateBucketRequest{Name: "excess", RequestId: []byte{2}}, 1), "limit of 20000 buckets")

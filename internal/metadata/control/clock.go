@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const (
@@ -21,15 +22,15 @@ type clockComparison struct {
 	// clusterUnixMs is the median of the machines' clocks at comparedAt, or 0 if two machines disagree.
 	clusterUnixMs int64
 	// skewsMs holds how far each node's clock is ahead of the median, by node ID.
-	skewsMs map[uint32]int64
+	skewsMs map[protocol.NodeID]int64
 }
 
 // compareClocks gives each machine with a fresh heartbeat one vote. It needs minClockCount votes,
 // or those of all machines.
-func compareClocks(view *clustermap.View, records map[uint32]*nodeRecord, now time.Time) clockComparison {
+func compareClocks(view *clustermap.View, records map[protocol.NodeID]*nodeRecord, now time.Time) clockComparison {
 	machines := map[string]bool{}
 	votes := map[string]int64{}
-	readings := map[uint32]int64{}
+	readings := map[protocol.NodeID]int64{}
 	for _, node := range view.Nodes() {
 		if node.State == stateRemoved {
 			continue
@@ -50,7 +51,7 @@ func compareClocks(view *clustermap.View, records map[uint32]*nodeRecord, now ti
 	sortedVotes := slices.Sorted(maps.Values(votes))
 	// Of two middle values the lower one wins, because a clock that is behind expires nothing.
 	medianUnixMs := sortedVotes[(len(votes)-1)/2]
-	comparison := clockComparison{comparedAt: now, skewsMs: map[uint32]int64{}}
+	comparison := clockComparison{comparedAt: now, skewsMs: map[protocol.NodeID]int64{}}
 	if (len(votes) >= minClockCount) || (slices.Max(sortedVotes)-medianUnixMs <= maxPairSkewMs) {
 		comparison.clusterUnixMs = medianUnixMs
 	}

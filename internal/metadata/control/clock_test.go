@@ -15,7 +15,7 @@ import (
 func newMachineView(machines string) *clustermap.View {
 	clusterMap := &protocol.ClusterMap{}
 	for index, machine := range machines {
-		clusterMap.Nodes = append(clusterMap.Nodes, &protocol.Node{Id: uint32(index + 1), Machine: string(machine)})
+		clusterMap.Nodes = append(clusterMap.Nodes, &protocol.Node{Id: protocol.NodeID(index + 1), Machine: string(machine)})
 	}
 	return clustermap.New(clusterMap)
 }
@@ -33,10 +33,10 @@ func TestClusterTimeIsMedianOfMachines(t *testing.T) {
 		"one machine":               {"aa", []int64{100}, 100},
 	} {
 		now := time.Now()
-		records := map[uint32]*nodeRecord{}
+		records := map[protocol.NodeID]*nodeRecord{}
 		for index, unixMs := range test.clocksUnixMs {
 			heartbeat := &protocol.HeartbeatRequest{ClockUnixMs: unixMs}
-			records[uint32(index+1)] = &nodeRecord{heardAt: now, heartbeat: heartbeat}
+			records[protocol.NodeID(index+1)] = &nodeRecord{heardAt: now, heartbeat: heartbeat}
 		}
 		comparison := compareClocks(newMachineView(test.machines), records, now)
 		require.Equal(t, test.expectedUnixMs, comparison.clusterUnixMs, name)

@@ -35,7 +35,7 @@ func isDeletionInProgress(bucket *protocol.Bucket) bool {
 
 // beginDeletion starts sealing a bucket, unless a deletion is in progress, or succeeded or was refused after
 // knownEpoch. It returns the bucket's seal generation.
-func (d *draft) beginDeletion(bucketID uint32, knownEpoch uint64) (uint64, error) {
+func (d *draft) beginDeletion(bucketID protocol.BucketID, knownEpoch uint64) (uint64, error) {
 	if err := checkMigrated(d.Settings); err != nil {
 		return 0, err
 	}
@@ -52,7 +52,7 @@ func (d *draft) beginDeletion(bucketID uint32, knownEpoch uint64) (uint64, error
 }
 
 // advanceDeletion records the result of a generation's round. It ignores that of an earlier generation.
-func (d *draft) advanceDeletion(bucketID uint32, generation uint64, result roundResult) {
+func (d *draft) advanceDeletion(bucketID protocol.BucketID, generation uint64, result roundResult) {
 	switch bucket := findBucket(d.Buckets, bucketID); {
 	case (bucket == nil) || (bucket.SealGeneration != generation):
 	case bucket.IsUnsealing:
@@ -112,8 +112,8 @@ func (s *Service) runDeletions() {
 	defer unsubscribe()
 	ticker := time.NewTicker(planInterval)
 	defer ticker.Stop()
-	isRunning := map[uint32]bool{}
-	finished := make(chan uint32, maxConcurrentDeletions)
+	isRunning := map[protocol.BucketID]bool{}
+	finished := make(chan protocol.BucketID, maxConcurrentDeletions)
 	for {
 		select {
 		case <-changed:
@@ -189,7 +189,7 @@ func (s *Service) runRound(bucket *protocol.Bucket, settings *protocol.Settings)
 // proposeToAllShards returns the first error, and then cancels the other proposals.
 func (s *Service) proposeToAllShards(ctx context.Context, shardCount uint32, command *protocol.Command) error {
 	calls, ctx := errgroup.WithContext(ctx)
-	for shardID := range shardCount {
+	for shardID := range protocol.ShardID(shardCount) {
 		message := &protocol.ProposeRequest{ShardId: shardID, Command: command}
 		request := rpc.Request{Method: protocol.Method_PROPOSE, Message: message}
 		calls.Go(func() error { return s.options.Router.CallGroup(ctx, shardID, request) })

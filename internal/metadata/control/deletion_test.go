@@ -73,7 +73,7 @@ func TestNameGetsNewIDIfARecoveredShardLacksItsSeal(t *testing.T) {
 	f.changeDraft((*draft).reconcileRecoveredBuckets)
 	f.changeDraft(func(d *draft) {
 		for _, hasSeal := range []bool{true, false, true} {
-			RetireUnsealedBuckets(d.ClusterMap, func(uint32, uint64) bool { return hasSeal })
+			RetireUnsealedBuckets(d.ClusterMap, func(protocol.BucketID, uint64) bool { return hasSeal })
 		}
 	})
 	require.EqualValues(t, 2, f.createRunsBucket().Id, "a recovered shard may still hold objects under ID 1")

@@ -87,9 +87,9 @@ func stampRecords(clusterMap *protocol.ClusterMap) {
 }
 
 // getRecord returns the node or disk with the given ID, or nil.
-func getRecord[Record any](records []*Record, id uint32) *Record {
+func getRecord[ID ~uint32, Record interface{ GetId() ID }](records []Record, id ID) (absent Record) {
 	if id == 0 || uint64(id) > uint64(len(records)) {
-		return nil
+		return absent
 	}
 	return records[id-1]
 }
@@ -107,7 +107,7 @@ func (d *draft) findNode(name string) *protocol.Node {
 }
 
 // listDisks returns a node's disks, removed ones included.
-func (d *draft) listDisks(nodeID uint32) (disks []*protocol.Disk) {
+func (d *draft) listDisks(nodeID protocol.NodeID) (disks []*protocol.Disk) {
 	for _, disk := range d.Disks {
 		if disk.NodeId == nodeID {
 			disks = append(disks, disk)
@@ -117,7 +117,7 @@ func (d *draft) listDisks(nodeID uint32) (disks []*protocol.Disk) {
 }
 
 // holdsData reports whether the map assigns a disk or a replica to a node.
-func (d *draft) holdsData(nodeID uint32) bool {
+func (d *draft) holdsData(nodeID protocol.NodeID) bool {
 	return slices.ContainsFunc(d.Disks, func(disk *protocol.Disk) bool { return disk.NodeId == nodeID && disk.State != stateRemoved }) ||
 		slices.ContainsFunc(d.Groups, func(group *protocol.Group) bool {
 			return slices.ContainsFunc(group.Replicas, func(replica *protocol.Replica) bool { return replica.NodeID() == nodeID })

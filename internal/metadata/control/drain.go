@@ -173,9 +173,9 @@ func (d *draft) checkReplicaCapacity(drained *protocol.Node) error {
 }
 
 // finishDrains removes the draining disks that every shard has reported drained, and the draining nodes that hold nothing.
-func (d *draft) finishDrains(reports map[uint32]*protocol.GroupReport) {
-	drainedShardCounts := map[uint32]uint32{}
-	for shardID := range d.Settings.ShardCount {
+func (d *draft) finishDrains(reports map[protocol.ShardID]*protocol.GroupReport) {
+	drainedShardCounts := map[protocol.DiskID]uint32{}
+	for shardID := range protocol.ShardID(d.Settings.ShardCount) {
 		report := reports[shardID].GetRepair()
 		for _, diskID := range slices.Compact(slices.Sorted(slices.Values(report.GetDrainedDiskIds()))) {
 			// An older count belongs to a cancelled drain, after which the disk may have received fragments.

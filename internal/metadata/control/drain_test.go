@@ -24,7 +24,7 @@ func TestDrainRequiresSpaceInEnoughFailureDomains(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newMapFixture(t)
-			observed := &observation{diskReports: map[uint32]*protocol.DiskReport{}}
+			observed := &observation{diskReports: map[protocol.DiskID]*protocol.DiskReport{}}
 			for index, freeGibibytes := range test.freeGibibytes {
 				node := newStorageNode(index + 1)
 				if test.racks != "" {
@@ -74,9 +74,9 @@ func TestDelayedDrainRequestsHaveNoEffect(t *testing.T) {
 func TestReportOfCancelledDrainRemovesNoDisk(t *testing.T) {
 	f := newDrainFixture(t)
 	finishWithReports := func(countEpoch uint64) {
-		reports := map[uint32]*protocol.GroupReport{}
-		for shardID := range f.Settings().ShardCount {
-			repair := &protocol.RepairReport{DrainedDiskIds: []uint32{1}, CountEpoch: countEpoch}
+		reports := map[protocol.ShardID]*protocol.GroupReport{}
+		for shardID := range protocol.ShardID(f.Settings().ShardCount) {
+			repair := &protocol.RepairReport{DrainedDiskIds: []protocol.DiskID{1}, CountEpoch: countEpoch}
 			reports[shardID] = &protocol.GroupReport{Repair: repair}
 		}
 		f.modify(func(d *draft) { d.finishDrains(reports) })

@@ -15,12 +15,12 @@ func NewGenesis(settings *protocol.Settings, metadataNodes []*protocol.Node, adm
 	genesis.Keys[0].IsAdmin = true
 	slices.SortFunc(genesis.Nodes, func(a, b *protocol.Node) int { return cmp.Compare(a.Name, b.Name) })
 	for index, node := range genesis.Nodes {
-		node.Id = uint32(index + 1)
+		node.Id = protocol.NodeID(index + 1)
 		genesis.GenesisId ^= node.StoreId
 		node.Role = protocol.Role_ROLE_METADATA
 		node.Machine = node.GetMachineOrName()
 	}
-	for shardID := range settings.ShardCount {
+	for shardID := range protocol.ShardID(settings.ShardCount) {
 		genesis.Groups = append(genesis.Groups, &protocol.Group{Id: shardID})
 	}
 	genesis.Groups = append(genesis.Groups, &protocol.Group{Id: protocol.ControlGroupID})
@@ -28,7 +28,7 @@ func NewGenesis(settings *protocol.Settings, metadataNodes []*protocol.Node, adm
 	d := &draft{ClusterMap: genesis}
 	d.raiseRevision()
 	balancer := newBalancer(d, genesis.Nodes)
-	leaderCounts := map[uint32]int{}
+	leaderCounts := map[protocol.NodeID]int{}
 	links := linkSet{}
 	for index, group := range genesis.Groups {
 		// The first groups connect the nodes, and the others reuse those links.

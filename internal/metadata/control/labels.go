@@ -70,9 +70,9 @@ func (d *draft) setLabels(node, listed *protocol.Node) {
 	node.Rack = listed.Rack
 }
 
-func (d *draft) finishRelabeling(reports map[uint32]*protocol.GroupReport) {
+func (d *draft) finishRelabeling(reports map[protocol.ShardID]*protocol.GroupReport) {
 	placementEpoch := uint64(math.MaxUint64)
-	for shardID := range d.Settings.ShardCount {
+	for shardID := range protocol.ShardID(d.Settings.ShardCount) {
 		placementEpoch = min(placementEpoch, reports[shardID].GetRepair().GetPlacementEpoch())
 	}
 	for _, node := range d.Nodes {

@@ -29,25 +29,25 @@ type leaderPlacement struct {
 	// groups is ordered by rate, so that a server gives away its other groups before a hot one.
 	groups []*protocol.Group
 	// eligibleNodeIDs holds, by group ID, the nodes that may become its leader.
-	eligibleNodeIDs map[uint32][]uint32
+	eligibleNodeIDs map[protocol.GroupID][]protocol.NodeID
 	rates           shardRates
 	meanNodeRate    int64
 	// baseWeight is added to each group's rate, so that idle groups are spread too.
 	baseWeight int64
 	// leaderIDs maps a group ID to a node ID, and loads a node ID to the sum of its groups' weights.
-	leaderIDs map[uint32]uint32
-	loads     map[uint32]int64
+	leaderIDs map[protocol.GroupID]protocol.NodeID
+	loads     map[protocol.NodeID]int64
 	// groupCounts holds the number of led groups by node ID.
-	groupCounts map[uint32]int64
+	groupCounts map[protocol.NodeID]int64
 	countCost   float64
 }
 
-func (b *balancer) newLeaderPlacement(reports map[uint32]*protocol.GroupReport, rates shardRates) *leaderPlacement {
+func (b *balancer) newLeaderPlacement(reports map[protocol.ShardID]*protocol.GroupReport, rates shardRates) *leaderPlacement {
 	p := &leaderPlacement{
-		groups: slices.Clone(b.Groups), eligibleNodeIDs: map[uint32][]uint32{}, rates: rates,
+		groups: slices.Clone(b.Groups), eligibleNodeIDs: map[protocol.GroupID][]protocol.NodeID{}, rates: rates,
 		meanNodeRate: rates.sumRates() / int64(max(len(b.candidates), 1)),
 		baseWeight:   1 + rates.sumRates()/int64(10*len(b.Groups)),
-		leaderIDs:    map[uint32]uint32{}, loads: map[uint32]int64{}, groupCounts: map[uint32]int64{},
+		leaderIDs:    map[protocol.GroupID]protocol.NodeID{}, loads: map[protocol.NodeID]int64{}, groupCounts: map[protocol.NodeID]int64{},
 	}
 	meanGroupRate := float64(rates.sumRates()) / float64(len(b.Groups))
 	p.countCost = meanGroupRate * meanGroupRate / countCostDivisor
@@ -83,17 +83,17 @@ func (p *leaderPlacement) getWeight(group *protocol.Group) int64 {
 }
 
 // chooseLeader returns the eligible node with the least cost, or the present leader if none is eligible.
-func (p *leaderPlacement) chooseLeader(group *protocol.Group) uint32 {
+func (p *leaderPlacement) chooseLeader(group *protocol.Group) protocol.NodeID {
 	nodeIDs := p.eligibleNodeIDs[group.Id]
 	if len(nodeIDs) == 0 {
 		return p.leaderIDs[group.Id]
 	}
-	return slices.MaxFunc(nodeIDs, func(x, y uint32) int {
+	return slices.MaxFunc(nodeIDs, func(x, y protocol.NodeID) int {
 		return cmp.Compare(p.computeMargin(group, x), p.computeMargin(group, y))
 	})
 }
 
-func (p *leaderPlacement) moveLeader(group *protocol.Group, nodeID uint32) {
+func (p *leaderPlacement) moveLeader(group *protocol.Group, nodeID protocol.NodeID) {
 	p.loads[p.leaderIDs[group.Id]] -= p.getWeight(group)
 	p.groupCounts[p.leaderIDs[group.Id]]--
 	p.leaderIDs[group.Id] = nodeID
@@ -103,7 +103,7 @@ func (p *leaderPlacement) moveLeader(group *protocol.Group, nodeID uint32) {
 
 // computeMargin returns by how much nodeID, once it led the group, would stay below the present leader's load,
 // corrected for their group counts. The move lowers the placement's cost by twice the group's weight times that.
-func (p *leaderPlacement) computeMargin(group *protocol.Group, nodeID uint32) int64 {
+func (p *leaderPlacement) computeMargin(group *protocol.Group, nodeID protocol.NodeID) int64 {
 	leaderID := p.leaderIDs[group.Id]
 	weight := p.getWeight(group)
 	loadMargin := p.loads[leaderID] - p.loads[nodeID] - weight
@@ -139,7 +139,7 @@ func (p *leaderPlacement) listLoadsDescending() []int64 {
 }
 
 // placeLeaders updates the preferred leaders, and the rates in the map if load calls for that.
-func (b *balancer) placeLeaders(reports map[uint32]*protocol.GroupReport, load loadObservation) {
+func (b *balancer) placeLeaders(reports map[protocol.ShardID]*protocol.GroupReport, load loadObservation) {
 	if load.rates != nil {
 		measured := b.newLeaderPlacement(reports, load.rates)
 		gain := measured.levelLoads()

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // newPeakRates returns the rates of 256 shards under 170,000 requests/s with Zipf 1.1, and 40,000 uniform ones.
@@ -28,13 +30,13 @@ func newPeakRates(seed uint64) shardRates {
 
 // measureImbalance returns the highest rate of a server that leads several shards, divided by the mean of all.
 func (m *raftModel) measureImbalance() float64 {
-	nodeRates, shardCounts := map[uint32]int64{}, map[uint32]int{}
+	nodeRates, shardCounts := map[protocol.NodeID]int64{}, map[protocol.NodeID]int{}
 	for shardID, rate := range m.load.rates {
-		nodeID := m.Group(uint32(shardID)).PreferredLeaderNodeId
+		nodeID := m.Group(protocol.GroupID(shardID)).PreferredLeaderNodeId
 		nodeRates[nodeID] += int64(rate)
 		shardCounts[nodeID]++
 	}
-	maps.DeleteFunc(nodeRates, func(nodeID uint32, _ int64) bool { return shardCounts[nodeID] == 1 })
+	maps.DeleteFunc(nodeRates, func(nodeID protocol.NodeID, _ int64) bool { return shardCounts[nodeID] == 1 })
 	maxRate := slices.Max(slices.Collect(maps.Values(nodeRates)))
 	return float64(maxRate) * float64(len(shardCounts)) / float64(m.load.rates.sumRates())
 }
@@ -91,7 +93,7 @@ func TestReturnedServerLeadsItsShareOfLoadAndOfGroups(t *testing.T) {
 		m.runRounds(10)
 		delete(m.silences, 2)
 		m.runUntilStable()
-		groupCounts := map[uint32]int{}
+		groupCounts := map[protocol.NodeID]int{}
 		for _, group := range m.Groups() {
 			groupCounts[group.PreferredLeaderNodeId]++
 		}

@@ -52,7 +52,7 @@ func TestKeysCanBeRotatedWithoutEnd(t *testing.T) {
 // addFleet fills the map with storage servers in the given state, up to MaxNodeCount and MaxDiskCount.
 func (f *mapFixture) addFleet(state protocol.State) {
 	f.modify(func(d *draft) {
-		firstNodeID := uint32(len(d.Nodes) + 1)
+		firstNodeID := protocol.NodeID(len(d.Nodes) + 1)
 		for id := firstNodeID; id <= MaxNodeCount; id++ {
 			name := fmt.Sprintf("storage-%d", id)
 			d.Nodes = append(d.Nodes, &protocol.Node{
@@ -60,10 +60,10 @@ func (f *mapFixture) addFleet(state protocol.State) {
 				Role: protocol.Role_ROLE_STORAGE, State: state,
 			})
 		}
-		for index := range uint32(MaxDiskCount) {
+		for index := range protocol.DiskID(MaxDiskCount) {
 			mountPoint := fmt.Sprintf("/srv/disks/wwn-0x5000c500%08x", index)
 			d.Disks = append(d.Disks, &protocol.Disk{
-				Id: index + 1, NodeId: firstNodeID + index/12, StoreId: uint64(index) + 1000, State: state,
+				Id: index + 1, NodeId: firstNodeID + protocol.NodeID(index/12), StoreId: uint64(index) + 1000, State: state,
 				Path: mountPoint + "/cpstore", MountPoint: mountPoint,
 				CapacityBytes: 16e12, FreeBytes: 8e12, StoredBytes: 8e12,
 			})
@@ -75,7 +75,7 @@ func TestRemovedNodesAndDisksDoNotCountTowardLimits(t *testing.T) {
 	f := newMapFixture(t)
 	f.addFleet(stateRemoved)
 	response := f.register(newStorageNode(MaxNodeCount+1), newDisk("/data", 1))
-	require.Equal(t, []uint32{MaxDiskCount + 1}, response.DiskIds)
+	require.Equal(t, []protocol.DiskID{MaxDiskCount + 1}, response.DiskIds)
 
 	f = newMapFixture(t)
 	f.addFleet(stateActive)
@@ -115,11 +115,11 @@ func TestDelayedMaintenanceRequestHasNoEffect(t *testing.T) {
 	send := func(request *protocol.SetMaintenanceRequest) error {
 		return f.commit(func(d *draft) error { return d.setMaintenance(request, time.Now()) })
 	}
-	start := &protocol.SetMaintenanceRequest{NodeIds: []uint32{1}, DurationMs: 1000, KnownEpoch: f.Epoch()}
+	start := &protocol.SetMaintenanceRequest{NodeIds: []protocol.NodeID{1}, DurationMs: 1000, KnownEpoch: f.Epoch()}
 	require.NoError(t, send(start))
 	require.NoError(t, send(start))
 	require.True(t, f.Node(1).IsInMaintenance())
-	require.NoError(t, send(&protocol.SetMaintenanceRequest{NodeIds: []uint32{1}, KnownEpoch: f.Epoch()}))
+	require.NoError(t, send(&protocol.SetMaintenanceRequest{NodeIds: []protocol.NodeID{1}, KnownEpoch: f.Epoch()}))
 	require.Error(t, send(start))
 	require.False(t, f.Node(1).IsInMaintenance())
 }

@@ -22,7 +22,7 @@ const (
 type shardRates []uint32
 
 // getRate returns 0 for the control group, and if r is empty.
-func (r shardRates) getRate(groupID uint32) int64 {
+func (r shardRates) getRate(groupID protocol.ShardID) int64 {
 	if uint64(groupID) >= uint64(len(r)) {
 		return 0
 	}
@@ -48,7 +48,7 @@ type loadObservation struct {
 type loadTracker struct {
 	windowStart time.Time
 	// samples holds the present window, by shard ID.
-	samples map[uint32]loadSample
+	samples map[protocol.GroupID]loadSample
 	// windows holds the last consecutive windows that were not idle, oldest first.
 	windows     []shardRates
 	idleStart   time.Time
@@ -58,16 +58,16 @@ type loadTracker struct {
 type loadSample struct {
 	requestCount uint64
 	duration     time.Duration
-	leaderNodeID uint32
+	leaderNodeID protocol.NodeID
 }
 
 func newLoadTracker(now time.Time) loadTracker {
-	return loadTracker{windowStart: now, idleStart: now, samples: map[uint32]loadSample{}}
+	return loadTracker{windowStart: now, idleStart: now, samples: map[protocol.GroupID]loadSample{}}
 }
 
 // addProgress takes two consecutive heartbeats of one node, which arrived interval apart.
 func (t *loadTracker) addProgress(previous, current *protocol.HeartbeatRequest, interval time.Duration) {
-	previousReports := map[uint32]*protocol.GroupReport{}
+	previousReports := map[protocol.GroupID]*protocol.GroupReport{}
 	for _, report := range previous.Groups {
 		previousReports[report.GroupId] = report
 	}
@@ -110,9 +110,9 @@ func (t *loadTracker) computeRates(shardCount uint32) (rates shardRates, isBusy 
 	if len(t.windows) > 0 {
 		copy(rates, t.windows[len(t.windows)-1])
 	}
-	nodeRates := map[uint32]float64{}
+	nodeRates := map[protocol.NodeID]float64{}
 	for shardID, sample := range t.samples {
-		if shardID >= shardCount || sample.duration < planInterval {
+		if (uint32(shardID) >= shardCount) || (sample.duration < planInterval) {
 			continue
 		}
 		rate := float64(sample.requestCount) / sample.duration.Seconds()

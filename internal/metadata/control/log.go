@@ -23,7 +23,7 @@ func logDelta(logger *slog.Logger, previous *clustermap.View, delta *protocol.Cl
 		}
 	}
 	for _, group := range delta.Groups {
-		var memberNodeIDs []uint32
+		var memberNodeIDs []protocol.NodeID
 		for _, replica := range listMembers(group) {
 			memberNodeIDs = append(memberNodeIDs, replica.NodeID())
 		}

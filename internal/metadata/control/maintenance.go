@@ -70,8 +70,8 @@ func (d *draft) checkAvailabilityDuring(request *protocol.SetMaintenanceRequest,
 		return nil
 	}
 	// Each available node is in one of the two sets.
-	isStopping := map[uint32]bool{}
-	isRemaining := map[uint32]bool{}
+	isStopping := map[protocol.NodeID]bool{}
+	isRemaining := map[protocol.NodeID]bool{}
 	for _, node := range d.Nodes {
 		if !node.IsDown && !node.IsInMaintenance() {
 			isStopping[node.Id] = slices.Contains(request.NodeIds, node.Id)
@@ -105,7 +105,7 @@ func (d *draft) checkAvailabilityDuring(request *protocol.SetMaintenanceRequest,
 
 // hasMajorityOn reports whether the remaining nodes hold a majority of the group, both of its caught-up voters and
 // of the replicas that it has after an unfinished move. Without a report, every replica counts as caught up.
-func hasMajorityOn(group *protocol.Group, report *protocol.GroupReport, isRemaining map[uint32]bool) bool {
+func hasMajorityOn(group *protocol.Group, report *protocol.GroupReport, isRemaining map[protocol.NodeID]bool) bool {
 	var finalCount, remainingFinalCount, remainingVoterCount int
 	for _, replica := range group.Replicas {
 		if !replica.IsLeaving {

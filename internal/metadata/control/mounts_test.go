@@ -13,7 +13,7 @@ func TestDiskIsRefusedOnlyOnAnAncestorOfItsMountPoint(t *testing.T) {
 	for _, step := range []struct {
 		description, mountPoint string
 		storeID                 uint64
-		expectedDiskID          uint32
+		expectedDiskID          protocol.DiskID
 	}{
 		{"v0.1.0", "", 11, 1},
 		{"first start after the upgrade", "/srv/disk-10", 11, 1},
@@ -34,7 +34,7 @@ func TestDiskIsRefusedOnlyOnAnAncestorOfItsMountPoint(t *testing.T) {
 		for range 2 {
 			response, err := f.send(request)
 			require.NoError(t, err, step.description)
-			require.Equal(t, []uint32{step.expectedDiskID}, response.DiskIds, step.description)
+			require.Equal(t, []protocol.DiskID{step.expectedDiskID}, response.DiskIds, step.description)
 			require.Equal(t, step.expectedDiskID == 0, len(f.ListMissingMounts()) == 1, step.description)
 		}
 	}
@@ -44,7 +44,7 @@ func TestDiskIsRefusedOnlyOnAnAncestorOfItsMountPoint(t *testing.T) {
 func TestMetadataMountPointIsLearnedFromHeartbeat(t *testing.T) {
 	f := newMapFixture(t)
 	heartbeat := &protocol.HeartbeatRequest{NodeId: 1, MountPoint: "/data"}
-	f.plan(&observation{nodes: map[uint32]nodeObservation{1: {heartbeat: heartbeat}}})
+	f.plan(&observation{nodes: map[protocol.NodeID]nodeObservation{1: {heartbeat: heartbeat}}})
 	unmounted := newMetadataNode(1, "")
 	unmounted.MountPoint = "/"
 	response, err := f.send(f.newRegistration(unmounted))

@@ -18,10 +18,10 @@ type observer struct {
 	graceStart   time.Time
 	term         uint64
 	observedAt   time.Time
-	nodes        map[uint32]*nodeRecord
-	diskUsableAt map[uint32]time.Time
+	nodes        map[protocol.NodeID]*nodeRecord
+	diskUsableAt map[protocol.DiskID]time.Time
 	// syncCounts holds the highest count of each metadata server's latest store, by node ID.
-	syncCounts map[uint32]*protocol.SyncCount
+	syncCounts map[protocol.NodeID]*protocol.SyncCount
 	history    history
 	clocks     clockComparison
 	load       loadTracker
@@ -36,11 +36,11 @@ type nodeRecord struct {
 
 func newObserver() *observer {
 	return &observer{
-		nodes:        map[uint32]*nodeRecord{},
-		diskUsableAt: map[uint32]time.Time{},
-		syncCounts:   map[uint32]*protocol.SyncCount{},
+		nodes:        map[protocol.NodeID]*nodeRecord{},
+		diskUsableAt: map[protocol.DiskID]time.Time{},
+		syncCounts:   map[protocol.NodeID]*protocol.SyncCount{},
 		load:         newLoadTracker(time.Now()),
-		slowness:     slownessTracker{records: map[uint32]*slownessRecord{}},
+		slowness:     slownessTracker{records: map[protocol.NodeID]*slownessRecord{}},
 	}
 }
 
@@ -70,7 +70,7 @@ func (o *observer) recordHeartbeat(view *clustermap.View, heartbeat *protocol.He
 }
 
 // recordRegistration restarts the timers of a node and its disks, and forgets the previous process's heartbeat.
-func (o *observer) recordRegistration(nodeID uint32, diskIDs []uint32) {
+func (o *observer) recordRegistration(nodeID protocol.NodeID, diskIDs []protocol.DiskID) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	now := time.Now()
@@ -130,12 +130,12 @@ func (o *observer) collectReports(view *clustermap.View) *observation {
 }
 
 func newObservation() *observation {
-	return &observation{nodes: map[uint32]nodeObservation{}, diskOutages: map[uint32]time.Duration{}}
+	return &observation{nodes: map[protocol.NodeID]nodeObservation{}, diskOutages: map[protocol.DiskID]time.Duration{}}
 }
 
 // indexReports rebuilds the report indexes from the fresh heartbeats. Of two reports on a group, the higher term wins.
 func (o *observation) indexReports(view *clustermap.View) {
-	o.diskReports, o.groupReports, o.leaderNodeIDs = map[uint32]*protocol.DiskReport{}, map[uint32]*protocol.GroupReport{}, map[uint32]uint32{}
+	o.diskReports, o.groupReports, o.leaderNodeIDs = map[protocol.DiskID]*protocol.DiskReport{}, map[protocol.GroupID]*protocol.GroupReport{}, map[protocol.GroupID]protocol.NodeID{}
 	o.groupCount = len(view.Groups())
 	for nodeID, node := range o.nodes {
 		for _, report := range node.heartbeat.GetDisks() {

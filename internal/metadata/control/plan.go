@@ -19,22 +19,22 @@ const (
 // observation is what the leader knows from heartbeats at one instant. Its durations start no earlier
 // than the leader's grace period, so silence before an election or during a pause is not counted.
 type observation struct {
-	nodes map[uint32]nodeObservation
+	nodes map[protocol.NodeID]nodeObservation
 	// clusterTime is zero if unknown.
 	clusterTime time.Time
 	// diskOutages holds the time since each disk was last reported usable.
-	diskOutages map[uint32]time.Duration
+	diskOutages map[protocol.DiskID]time.Duration
 	// diskReports and groupReports hold the reports of fresh heartbeats only.
-	diskReports  map[uint32]*protocol.DiskReport
-	groupReports map[uint32]*protocol.GroupReport
+	diskReports  map[protocol.DiskID]*protocol.DiskReport
+	groupReports map[protocol.GroupID]*protocol.GroupReport
 	// leaderNodeIDs holds the sender of each group report.
-	leaderNodeIDs map[uint32]uint32
+	leaderNodeIDs map[protocol.GroupID]protocol.NodeID
 	// clockSkewsMs omits the nodes whose clock is unknown.
-	clockSkewsMs map[uint32]int64
+	clockSkewsMs map[protocol.NodeID]int64
 	// isSpaceUpdateDue admits the space updates that are not urgent, so that they share an epoch.
 	isSpaceUpdateDue bool
 	load             loadObservation
-	slowNodeIDs      map[uint32]bool
+	slowNodeIDs      map[protocol.NodeID]bool
 	// groupCount is the size of groupReports when every group has a leader.
 	groupCount int
 }
@@ -52,7 +52,7 @@ func (d *draft) plan(observed *observation) {
 		lostTimeout = math.MaxInt64
 	}
 	d.expireMaintenance(observed.clusterTime)
-	getLostTimeout := func(nodeID uint32) time.Duration {
+	getLostTimeout := func(nodeID protocol.NodeID) time.Duration {
 		if getRecord(d.Nodes, nodeID).IsInMaintenance() {
 			return math.MaxInt64
 		}

@@ -129,10 +129,10 @@ func TestDiskIsRemovedOnlyWhenEveryShardReportsItDrained(t *testing.T) {
 	f := newMapFixture(t)
 	f.addStorageNodes(4)
 	require.NoError(t, f.drainNode("storage-1"))
-	planWithReports := func(groupIDs ...uint32) {
+	planWithReports := func(groupIDs ...protocol.GroupID) {
 		heartbeat, observed := new(protocol.HeartbeatRequest), newObservation()
 		for _, groupID := range groupIDs {
-			repair := &protocol.RepairReport{DrainedDiskIds: []uint32{1, 1, 2}, CountEpoch: f.Epoch()}
+			repair := &protocol.RepairReport{DrainedDiskIds: []protocol.DiskID{1, 1, 2}, CountEpoch: f.Epoch()}
 			heartbeat.Groups = append(heartbeat.Groups, &protocol.GroupReport{GroupId: groupID, Repair: repair})
 		}
 		observed.nodes[1] = nodeObservation{heartbeat: heartbeat}

@@ -31,7 +31,7 @@ func TestDeletedBucketsDoNotExhaustTheMap(t *testing.T) {
 		require.NoError(t, batch.Commit(pebble.NoSync))
 		machine.Publish()
 	}
-	deleteBucket := func(d *draft, id uint32) {
+	deleteBucket := func(d *draft, id protocol.BucketID) {
 		generation, err := d.beginDeletion(id, d.base.Epoch)
 		require.NoError(t, err)
 		d.advanceDeletion(id, generation, roundSucceeded)
@@ -48,7 +48,7 @@ func TestDeletedBucketsDoNotExhaustTheMap(t *testing.T) {
 		deleteBucket(d, 1)
 		deleteBucket(d, 2)
 	})
-	lastID := uint32(3)
+	lastID := protocol.BucketID(3)
 	for lastID <= MaxBucketCount {
 		commitDraft(func(d *draft) {
 			for range 500 {
@@ -78,7 +78,7 @@ func TestDeletedBucketsDoNotExhaustTheMap(t *testing.T) {
 	require.ErrorContains(t, d.createBucket(&protocol.CreateBucketRequest{Name: "write-once", RequestId: []byte{2}}, 1), "write-once")
 
 	// Pruned names get their IDs back. That prunes every other tombstone, except the one with the highest ID.
-	for id := uint32(4); id < 2*maxPrunableBuckets; {
+	for id := protocol.BucketID(4); id < 2*maxPrunableBuckets; {
 		commitDraft(func(d *draft) {
 			for range 500 {
 				name := fmt.Sprint("bucket-", id)

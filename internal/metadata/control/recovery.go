@@ -69,7 +69,7 @@ func getRecoveredHorizon(group *protocol.Group) int64 {
 // AddRecoveredShard adapts a map from NewRecoveredMap to a shard's copy, which may be older than the surviving map.
 // A removed disk that the copy has not fenced as such is drained again, since stripes may reference it.
 func AddRecoveredShard(
-	clusterMap *protocol.ClusterMap, shardID uint32, horizonUnixMs int64, fencedDisks map[uint32]protocol.State,
+	clusterMap *protocol.ClusterMap, shardID protocol.ShardID, horizonUnixMs int64, fencedDisks map[protocol.DiskID]protocol.State,
 ) {
 	recovery := clusterMap.Groups[shardID].Recovery
 	recovery.HorizonUnixMs = min(recovery.HorizonUnixMs, horizonUnixMs)
@@ -84,7 +84,7 @@ func AddRecoveredShard(
 }
 
 // SealChecker reports whether every recovered shard holds a bucket's seal with the given generation.
-type SealChecker func(bucketID uint32, generation uint64) bool
+type SealChecker func(bucketID protocol.BucketID, generation uint64) bool
 
 // RetireUnsealedBuckets retires the ID of each deleted bucket for which a shard's copy lacks the seal of that deletion.
 // Such a copy is older or newer than the map, and may hold objects that a new bucket must not expose.
@@ -98,7 +98,7 @@ func RetireUnsealedBuckets(clusterMap *protocol.ClusterMap, hasSeal SealChecker)
 
 // AddRecoveredBuckets adds a bucket named recovered-ID for each ID up to highestID that the map lacks.
 // A new bucket would otherwise take such an ID, and expose the objects that the shards hold under it.
-func AddRecoveredBuckets(clusterMap *protocol.ClusterMap, highestID uint32) {
+func AddRecoveredBuckets(clusterMap *protocol.ClusterMap, highestID protocol.BucketID) {
 	for id := getNextBucketID(clusterMap.Buckets); id <= highestID; id++ {
 		clusterMap.Buckets = append(clusterMap.Buckets, &protocol.Bucket{
 			Epoch: clusterMap.Epoch, Id: id, Name: fmt.Sprint("recovered-", id), SealGeneration: clusterMap.Epoch,

@@ -10,7 +10,7 @@ import (
 
 func TestBucketIDsInTheShardsAreNotReusedAfterRecovery(t *testing.T) {
 	clusterMap := &protocol.ClusterMap{Epoch: 7, Buckets: []*protocol.Bucket{{Id: 1, Name: "runs"}}}
-	for _, highestID := range []uint32{1, 3, 2} {
+	for _, highestID := range []protocol.BucketID{1, 3, 2} {
 		AddRecoveredBuckets(clusterMap, highestID)
 	}
 	require.Len(t, clusterMap.Buckets, 3)
@@ -25,7 +25,7 @@ func TestRecoveryDrainsRemovedDisksThatAnOlderShardMayReference(t *testing.T) {
 		Disks:  []*protocol.Disk{{Id: 1, NodeId: 1, State: stateRemoved}, {Id: 2, NodeId: 1, State: stateRemoved}},
 		Groups: []*protocol.Group{{Recovery: &protocol.Recovery{}}},
 	}
-	AddRecoveredShard(clusterMap, 0, 0, map[uint32]protocol.State{1: stateRemoved})
+	AddRecoveredShard(clusterMap, 0, 0, map[protocol.DiskID]protocol.State{1: stateRemoved})
 	require.Equal(t, stateRemoved, clusterMap.Disks[0].State)
 	require.Equal(t, stateDraining, clusterMap.Disks[1].State)
 	require.Equal(t, stateDraining, clusterMap.Nodes[0].State)

@@ -130,7 +130,7 @@ func (d *draft) checkRegistration(node *protocol.Node, request *protocol.Registe
 func (d *draft) updateNode(node *protocol.Node, request *protocol.RegisterNodeRequest) *protocol.Node {
 	listed := request.Node
 	if node == nil {
-		node = &protocol.Node{Id: uint32(len(d.Nodes) + 1), Name: listed.Name, Role: listed.Role}
+		node = &protocol.Node{Id: protocol.NodeID(len(d.Nodes) + 1), Name: listed.Name, Role: listed.Role}
 		d.Nodes = append(d.Nodes, node)
 	}
 	node.Address = listed.Address
@@ -184,7 +184,7 @@ func (d *draft) updateDisks(node *protocol.Node, listedDisks []*protocol.Disk) {
 			disk = nil
 		}
 		if disk == nil {
-			disk = &protocol.Disk{Id: uint32(len(d.Disks) + 1), NodeId: node.Id, StoreId: listed.StoreId, State: node.State}
+			disk = &protocol.Disk{Id: protocol.DiskID(len(d.Disks) + 1), NodeId: node.Id, StoreId: listed.StoreId, State: node.State}
 			d.Disks = append(d.Disks, disk)
 		}
 		if isReturned && (d.Settings.Revision >= protocol.Revision2) {

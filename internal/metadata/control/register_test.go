@@ -14,7 +14,7 @@ func TestRegistrationRetryChangesNothing(t *testing.T) {
 	request := f.newRegistration(newStorageNode(1), newDisk("/a", 11), newDisk("/failed", 0), newDisk("/b", 12))
 	first, err := f.send(request)
 	require.NoError(t, err)
-	require.Equal(t, []uint32{1, 0, 2}, first.DiskIds)
+	require.Equal(t, []protocol.DiskID{1, 0, 2}, first.DiskIds)
 	require.Equal(t, "storage-1", f.Node(first.NodeId).Machine)
 
 	epoch := f.Epoch()
@@ -56,7 +56,7 @@ func TestDelayedRegistrationOfEarlierProcessIsIgnored(t *testing.T) {
 func TestOnlyAnotherStoreAtTheSamePathReplacesADisk(t *testing.T) {
 	f := newMapFixture(t)
 	node := newStorageNode(1)
-	requireDisk := func(diskID uint32, expectedState protocol.State, expectedOffline bool) {
+	requireDisk := func(diskID protocol.DiskID, expectedState protocol.State, expectedOffline bool) {
 		t.Helper()
 		require.Equal(t, expectedState, f.Disk(diskID).State)
 		require.Equal(t, expectedOffline, f.Disk(diskID).IsOffline)
@@ -67,17 +67,17 @@ func TestOnlyAnotherStoreAtTheSamePathReplacesADisk(t *testing.T) {
 	requireDisk(1, stateActive, true)
 	requireDisk(2, stateActive, true)
 
-	require.Equal(t, []uint32{2, 1}, f.register(node, newDisk("/a", 12), newDisk("/b", 11)).DiskIds)
+	require.Equal(t, []protocol.DiskID{2, 1}, f.register(node, newDisk("/a", 12), newDisk("/b", 11)).DiskIds)
 	requireDisk(1, stateActive, false)
 	requireDisk(2, stateActive, false)
 	require.EqualValues(t, 2, f.Disk(1).OpenCount)
 
-	require.Equal(t, []uint32{2, 3}, f.register(node, newDisk("/a", 12), newDisk("/b", 13)).DiskIds)
+	require.Equal(t, []protocol.DiskID{2, 3}, f.register(node, newDisk("/a", 12), newDisk("/b", 13)).DiskIds)
 	requireDisk(1, stateLost, true)
 	require.True(t, f.Disk(1).IsReplaced)
 	requireDisk(3, stateActive, false)
 
-	require.Equal(t, []uint32{2, 3, 1}, f.register(node, newDisk("/a", 12), newDisk("/b", 13), newDisk("/old", 11)).DiskIds)
+	require.Equal(t, []protocol.DiskID{2, 3, 1}, f.register(node, newDisk("/a", 12), newDisk("/b", 13), newDisk("/old", 11)).DiskIds)
 	requireDisk(1, stateActive, false)
 	require.False(t, f.Disk(1).IsReplaced)
 }

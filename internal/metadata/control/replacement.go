@@ -59,10 +59,10 @@ const (
 )
 
 // findWorstStripeState assumes stripeUnreadable for a shard without a complete count of the present unreachable disks.
-func (d *draft) findWorstStripeState(reports map[uint32]*protocol.GroupReport) stripeState {
+func (d *draft) findWorstStripeState(reports map[protocol.ShardID]*protocol.GroupReport) stripeState {
 	unreachableDisksHash := clustermap.New(d.CloneVT()).HashUnreachableDisks()
 	worstState := stripeComplete
-	for shardID := range d.Settings.ShardCount {
+	for shardID := range protocol.ShardID(d.Settings.ShardCount) {
 		report := reports[shardID].GetRepair()
 		isCurrent := (report.GetUnreachableDisksHash() == unreachableDisksHash) && !report.IsCountIncomplete
 		if !isCurrent || (report.UnreadableStripeCount > 0) {

@@ -35,7 +35,7 @@ func TestRevisionRisesOnlyAfterEveryMetadataServerSupportsIt(t *testing.T) {
 	f := newMapFixture(t)
 	f.addStorageNodes(1)
 	f.setRevision(protocol.Revision1)
-	for nodeID := uint32(1); nodeID <= 3; nodeID++ {
+	for nodeID := protocol.NodeID(1); nodeID <= 3; nodeID++ {
 		require.Equal(t, protocol.Revision1, f.Settings().Revision)
 		observed := newObservation()
 		observed.nodes[nodeID] = nodeObservation{heartbeat: &protocol.HeartbeatRequest{Revision: protocol.Revision2}}

@@ -32,10 +32,10 @@ type slownessRecord struct {
 
 // slownessTracker finds the metadata servers that are persistently slower than the others.
 type slownessTracker struct {
-	records   map[uint32]*slownessRecord
+	records   map[protocol.NodeID]*slownessRecord
 	updatedAt time.Time
 	// slowNodeIDs is replaced, never modified.
-	slowNodeIDs map[uint32]bool
+	slowNodeIDs map[protocol.NodeID]bool
 }
 
 func getReplicationDelay(observed nodeObservation) time.Duration {
@@ -45,13 +45,13 @@ func getReplicationDelay(observed nodeObservation) time.Duration {
 // observeSlowNodes returns the set of nodes that should be marked slow. It takes one sample per planInterval.
 func (t *slownessTracker) observeSlowNodes(
 	nodes []*protocol.Node, observed *observation, now time.Time,
-) map[uint32]bool {
+) map[protocol.NodeID]bool {
 	if now.Sub(t.updatedAt) < planInterval/2 {
 		return t.slowNodeIDs
 	}
 	hasMissedSamples := now.Sub(t.updatedAt) > maxObservationGap
 	t.updatedAt = now
-	t.slowNodeIDs = map[uint32]bool{}
+	t.slowNodeIDs = map[protocol.NodeID]bool{}
 	maxDelay := max(minSlowDelay, slowDelayFactor*computeMedianDelay(observed))
 	for _, node := range nodes {
 		if node.Role != protocol.Role_ROLE_METADATA {
@@ -107,7 +107,7 @@ func (r *slownessRecord) addSample(isMarked, isDelayed bool, now time.Time) (isS
 }
 
 // markSlowNodes keeps the marks of slowNodeIDs, and adds as many as the limit allows.
-func (d *draft) markSlowNodes(slowNodeIDs map[uint32]bool, serverCount int) {
+func (d *draft) markSlowNodes(slowNodeIDs map[protocol.NodeID]bool, serverCount int) {
 	availableCount := max(serverCount/serversPerSlowServer, 1)
 	for _, node := range d.Nodes {
 		node.IsSlow = node.IsSlow && slowNodeIDs[node.Id]

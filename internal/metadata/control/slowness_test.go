@@ -13,11 +13,11 @@ func TestOnlyPersistentOutlierIsMarkedSlow(t *testing.T) {
 	d := newDraft(newTestGenesis(newTestSettings(1), make([]string, 5)...))
 	tracker := newObserver().slowness
 	now := time.Now()
-	reportDelays := func(duration time.Duration, delaysMs ...uint64) (slowNodeIDs []uint32) {
+	reportDelays := func(duration time.Duration, delaysMs ...uint64) (slowNodeIDs []protocol.NodeID) {
 		observed := newObservation()
 		for index, delayMs := range delaysMs {
 			heartbeat := &protocol.HeartbeatRequest{ReplicationDelayUs: 1000 * delayMs}
-			observed.nodes[uint32(index+1)] = nodeObservation{heartbeat: heartbeat}
+			observed.nodes[protocol.NodeID(index+1)] = nodeObservation{heartbeat: heartbeat}
 		}
 		for range duration / planInterval {
 			now = now.Add(planInterval)
@@ -35,8 +35,8 @@ func TestOnlyPersistentOutlierIsMarkedSlow(t *testing.T) {
 	require.Empty(t, reportDelays(3*time.Second, 900, 1, 1, 1, 1), "one pause")
 	require.Empty(t, reportDelays(time.Minute, 1, 1, 1, 1, 1))
 	for _, recoveryPeriod := range []time.Duration{minRecoveryPeriod, 2 * minRecoveryPeriod, 4 * minRecoveryPeriod} {
-		require.Equal(t, []uint32{1}, reportDelays(10*time.Second, 150, 1, 1, 1, 1))
-		require.Equal(t, []uint32{1}, reportDelays(recoveryPeriod, 1, 1, 1, 1, 1))
+		require.Equal(t, []protocol.NodeID{1}, reportDelays(10*time.Second, 150, 1, 1, 1, 1))
+		require.Equal(t, []protocol.NodeID{1}, reportDelays(recoveryPeriod, 1, 1, 1, 1, 1))
 		require.Empty(t, reportDelays(10*time.Second, 1, 1, 1, 1, 1))
 	}
 	require.Len(t, reportDelays(time.Minute, 1, 150, 150, 1, 1), 1, "the limit of slow servers")

@@ -135,7 +135,6 @@ func writeRows(batch *pebble.Batch, delta *protocol.ClusterMap) (err error) {
 		value, encodeErr := encodeMap(row)
 		err = errors.Join(err, encodeErr, batch.Set(makeRowKey(kind, id), value, nil))
 	}
-	encodeID := func(id uint32) []byte { return binary.BigEndian.AppendUint32(nil, id) }
 	writeRow(rowEpoch, nil, &protocol.ClusterMap{
 		Epoch: delta.Epoch, GenesisId: delta.GenesisId,
 		PrunedEpoch: delta.PrunedEpoch, PrunedKeyEpoch: delta.PrunedKeyEpoch,
@@ -177,3 +176,5 @@ func readRows(reader pebble.Reader) (*protocol.ClusterMap, error) {
 	}
 	return clusterMap, iterator.Error()
 }
+
+func encodeID[ID ~uint32](id ID) []byte { return binary.BigEndian.AppendUint32(nil, uint32(id)) }

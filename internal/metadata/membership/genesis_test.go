@@ -85,7 +85,7 @@ func (s *testServer) start() {
 func (s *testServer) openHost(directory string, _ func() *protocol.ClusterMap) (*multiraft.Host, error) {
 	return multiraft.Open(multiraft.Options{
 		FS: s.fileSystem, Directory: directory, ClusterID: "test", Sizes: multiraft.GetSmallSizes(),
-		NewStateMachine: func(uint32) multiraft.StateMachine { return control.NewStateMachine(nil, nil) },
+		NewStateMachine: func(protocol.GroupID) multiraft.StateMachine { return control.NewStateMachine(nil, nil) },
 	})
 }
 

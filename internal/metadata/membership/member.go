@@ -89,7 +89,7 @@ func Open(options Options) (*Member, error) {
 
 // Join blocks until the store is known to be fit to vote, and returns its host,
 // not yet started, and the server's node ID.
-func (m *Member) Join(ctx context.Context) (*multiraft.Host, uint32, error) {
+func (m *Member) Join(ctx context.Context) (*multiraft.Host, protocol.NodeID, error) {
 	stopDiscovery := m.startAddressDiscovery(ctx)
 	defer stopDiscovery()
 	err := m.admitStore(ctx)

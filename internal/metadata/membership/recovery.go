@@ -141,7 +141,7 @@ func (r *recovery) makeHostOptions(
 ) multiraft.Options {
 	return multiraft.Options{
 		FS: r.FS, Directory: r.FS.PathJoin(storePath, raftDirectoryName), ClusterID: r.ClusterID, Logger: r.Logger,
-		NewStateMachine: func(groupID uint32) multiraft.StateMachine {
+		NewStateMachine: func(groupID protocol.GroupID) multiraft.StateMachine {
 			if groupID == protocol.ControlGroupID {
 				return control.NewStateMachine(genesis, onChange)
 			}
@@ -150,14 +150,14 @@ func (r *recovery) makeHostOptions(
 	}
 }
 
-func newShard(groupID uint32) *shard.Shard {
+func newShard(groupID protocol.ShardID) *shard.Shard {
 	return shard.New(groupID, shard.Options{KeyPrefix: multiraft.KeyPrefix(groupID)})
 }
 
 // chooseSources returns the source of each shard, by shard ID.
 func (r *recovery) chooseSources() (sources []*multiraft.OfflineStore, err error) {
-	var missingShardIDs []uint32
-	for shardID := range r.survivingMap.Settings.ShardCount {
+	var missingShardIDs []protocol.ShardID
+	for shardID := range protocol.ShardID(r.survivingMap.Settings.ShardCount) {
 		source, err := r.findNewestStore(shardID)
 		if err != nil {
 			return nil, err
@@ -174,7 +174,7 @@ func (r *recovery) chooseSources() (sources []*multiraft.OfflineStore, err error
 
 // findNewestStore returns the store with the newest replica of a group, or nil. Raft terms restart
 // at a recovery, so only the replicas that descend from the latest one are compared.
-func (r *recovery) findNewestStore(groupID uint32) (*multiraft.OfflineStore, error) {
+func (r *recovery) findNewestStore(groupID protocol.GroupID) (*multiraft.OfflineStore, error) {
 	storesByEpoch := map[uint64][]*multiraft.OfflineStore{}
 	for _, source := range r.sources {
 		epoch := getRecoveryEpoch(source.view, groupID)
@@ -202,7 +202,7 @@ func (r *recovery) findControlSource() (recoverySource, error) {
 	return recoverySource{}, err
 }
 
-func getRecoveryEpoch(view *clustermap.View, groupID uint32) uint64 {
+func getRecoveryEpoch(view *clustermap.View, groupID protocol.GroupID) uint64 {
 	return view.Group(groupID).GetRecovery().GetEpoch()
 }
 
@@ -245,7 +245,7 @@ func (r *recovery) buildStore(ctx context.Context) (err error) {
 	}
 	replicaID := recoveredMap.Groups[0].Replicas[0].Id
 	for index, source := range sources {
-		shardID := uint32(index)
+		shardID := protocol.ShardID(index)
 		machine := newShard(shardID)
 		err := errors.Join(ctx.Err(), host.ImportGroup(source, shardID, replicaID, unixSeconds), machine.Load(host.DB()))
 		if err == nil {
@@ -271,7 +271,7 @@ func (r *recovery) buildStore(ctx context.Context) (err error) {
 }
 
 // hasSeal implements control.SealChecker.
-func (r *recovery) hasSeal(bucketID uint32, generation uint64) bool {
+func (r *recovery) hasSeal(bucketID protocol.BucketID, generation uint64) bool {
 	lacksSeal := func(machine *shard.Shard) bool { return !machine.HasSeal(bucketID, generation) }
 	return !slices.ContainsFunc(r.shards, lacksSeal)
 }

@@ -42,7 +42,7 @@ func (m *Member) Run(ctx context.Context) error {
 		}
 	}
 	var appliedEpoch uint64
-	healthyTimes := map[uint32]time.Time{}
+	healthyTimes := map[protocol.GroupID]time.Time{}
 	for {
 		view := m.options.Router.View()
 		if view.Epoch() > appliedEpoch {
@@ -100,7 +100,7 @@ func (m *Member) applyMap(view *clustermap.View) error {
 }
 
 // replaceReplica removes the group's local replica, if any, and creates replicaID unless that is 0.
-func (m *Member) replaceReplica(groupID uint32, replicaID uint64) error {
+func (m *Member) replaceReplica(groupID protocol.GroupID, replicaID uint64) error {
 	m.options.Logger.Debug("changing a replica", "group_id", groupID, "replica_id", replicaID)
 	if err := m.host.RemoveGroup(groupID); err != nil || replicaID == 0 {
 		return err
@@ -110,8 +110,8 @@ func (m *Member) replaceReplica(groupID uint32, replicaID uint64) error {
 
 // balanceLeaders transfers leaderships to preferred leaders. healthyTimes holds, for each led group whose
 // preferred leader is another healthy voter, since when that has been so; it returns the updated map.
-func (m *Member) balanceLeaders(view *clustermap.View, healthyTimes map[uint32]time.Time) map[uint32]time.Time {
-	updatedTimes, transferCount := map[uint32]time.Time{}, 0
+func (m *Member) balanceLeaders(view *clustermap.View, healthyTimes map[protocol.GroupID]time.Time) map[protocol.GroupID]time.Time {
+	updatedTimes, transferCount := map[protocol.GroupID]time.Time{}, 0
 	for _, status := range m.host.ListGroups() {
 		nodeID := view.Group(status.GroupID).GetPreferredLeaderNodeId()
 		if !status.IsLeader || nodeID == m.self.Id || !hasHealthyVoter(view.Group(status.GroupID), status, nodeID) {
@@ -133,7 +133,7 @@ func (m *Member) balanceLeaders(view *clustermap.View, healthyTimes map[uint32]t
 	return updatedTimes
 }
 
-func hasHealthyVoter(group *protocol.Group, status multiraft.GroupStatus, nodeID uint32) bool {
+func hasHealthyVoter(group *protocol.Group, status multiraft.GroupStatus, nodeID protocol.NodeID) bool {
 	return slices.ContainsFunc(group.GetReplicas(), func(replica *protocol.Replica) bool {
 		return replica.NodeID() == nodeID && !replica.IsLeaving && slices.Contains(status.HealthyVoterIDs, replica.Id)
 	})

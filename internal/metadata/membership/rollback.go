@@ -31,7 +31,7 @@ type witnessAnswer struct {
 // and the newest one decides whose answers are required.
 func (m *Member) checkForRollback(ctx context.Context) error {
 	syncCount, startTime := m.host.SyncCount(), time.Now()
-	answers := map[uint32]witnessAnswer{}
+	answers := map[protocol.NodeID]witnessAnswer{}
 	silenceLog := rate.Sometimes{Interval: waitLogInterval}
 	return m.pollUntil(ctx, "waiting for witnesses of the metadata store", func() (bool, error) {
 		m.collectAnswers(ctx, answers)
@@ -75,7 +75,7 @@ func (m *Member) checkStoreIsCurrent(view *clustermap.View) error {
 }
 
 // collectAnswers asks each witness that has not yet answered.
-func (m *Member) collectAnswers(ctx context.Context, answers map[uint32]witnessAnswer) {
+func (m *Member) collectAnswers(ctx context.Context, answers map[protocol.NodeID]witnessAnswer) {
 	view := m.options.Router.View()
 	witnesses := slices.DeleteFunc(listWitnesses(view, m.self), func(node *protocol.Node) bool {
 		_, hasAnswered := answers[node.Id]
@@ -134,7 +134,7 @@ func listWitnesses(view *clustermap.View, self *protocol.Node) []*protocol.Node 
 
 // hasAllCoVoters reports whether the store has co-voters, and each has answered from the very store that
 // hosts its replica. A co-voter that was emptied has forgotten what it witnessed.
-func hasAllCoVoters(view *clustermap.View, self *protocol.Node, answers map[uint32]witnessAnswer) bool {
+func hasAllCoVoters(view *clustermap.View, self *protocol.Node, answers map[protocol.NodeID]witnessAnswer) bool {
 	hasCoVoter := false
 	for _, group := range view.Groups() {
 		if findReplica(group, self) == nil {
@@ -154,7 +154,7 @@ func hasAllCoVoters(view *clustermap.View, self *protocol.Node, answers map[uint
 }
 
 // listSilentNames returns the witnesses that have not answered.
-func listSilentNames(view *clustermap.View, self *protocol.Node, answers map[uint32]witnessAnswer) (names []string) {
+func listSilentNames(view *clustermap.View, self *protocol.Node, answers map[protocol.NodeID]witnessAnswer) (names []string) {
 	for _, node := range listWitnesses(view, self) {
 		if _, hasAnswered := answers[node.Id]; !hasAnswered {
 			names = append(names, node.Name)

@@ -7,17 +7,19 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const slowApplyDuration = 150 * time.Millisecond
 
-func (c *testCluster) setApplyDuration(nodeID, groupID uint32, duration time.Duration) {
+func (c *testCluster) setApplyDuration(nodeID protocol.NodeID, groupID protocol.GroupID, duration time.Duration) {
 	machine := c.getHost(nodeID).getGroup(groupID).stateMachine.(*sequenceMachine)
 	machine.applyNanoseconds.Store(int64(duration))
 }
 
 // measureDuringApply returns how long operation takes while node 1, the leader, applies a slow entry of the group.
-func (c *testCluster) measureDuringApply(groupID uint32, operation func() error) time.Duration {
+func (c *testCluster) measureDuringApply(groupID protocol.GroupID, operation func() error) time.Duration {
 	c.setApplyDuration(1, groupID, slowApplyDuration)
 	go func() { assert.NoError(c.t, c.propose(c.getHost(1), groupID, 0)) }()
 	time.Sleep(10 * networkDelay)
@@ -34,7 +36,7 @@ func TestRowReadDoesNotWaitForTheApplier(t *testing.T) {
 		c := startCluster(t, 3, 3, 2)
 		c.moveLeaders(1)
 		leader := c.getHost(1)
-		measureRead := func(confirm func(uint32, func(error)), groupID uint32) time.Duration {
+		measureRead := func(confirm func(protocol.GroupID, func(error)), groupID protocol.GroupID) time.Duration {
 			return c.measureDuringApply(groupID, func() error {
 				// The first of these starts a round, so the next round holds reads of both kinds.
 				leader.ConfirmRead(groupID, func(error) {})

@@ -10,13 +10,15 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 func TestSilentFollowerDelaysNoRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 3, 3, 1)
 		c.moveLeaders(1)
-		for _, silentID := range []uint32{2, 3, 2} {
+		for _, silentID := range []protocol.NodeID{2, 3, 2} {
 			c.isolate(silentID)
 			startTime := time.Now()
 			require.NoError(t, c.read(c.getHost(1), 0))
@@ -31,12 +33,12 @@ func TestFollowersLagOnlyWhereAllowed(t *testing.T) {
 		c := startCluster(t, 3, 3, 2)
 		c.moveLeaders(1)
 		time.Sleep(time.Second)
-		getLag := func(groupID uint32) uint64 {
+		getLag := func(groupID protocol.GroupID) uint64 {
 			return c.getHost(1).getGroup(groupID).appliedIndex.Load() - c.getHost(2).getGroup(groupID).appliedIndex.Load()
 		}
 		var maxLags [2]uint64
 		for range 3 * maxUnannouncedEntries {
-			for groupID := range uint32(2) {
+			for groupID := range protocol.GroupID(2) {
 				require.NoError(t, c.propose(c.getHost(1), groupID, 10))
 				synctest.Wait()
 				maxLags[groupID] = max(maxLags[groupID], getLag(groupID))
@@ -82,7 +84,7 @@ func TestBusyLeaderBatchesItsProposals(t *testing.T) {
 		const duration = 2 * tickInterval
 		c := startCluster(t, 3, 3, 2)
 		c.moveLeaders(1)
-		propose := func() error { return c.propose(c.getHost(1), rand.Uint32N(2), 0) }
+		propose := func() error { return c.propose(c.getHost(1), protocol.GroupID(rand.Uint32N(2)), 0) }
 		syncCount := c.getHost(1).SyncCount()
 		latencies := c.runOpenLoop(duration, propose)
 		maxSyncCount := uint64(duration/proposalWindow) + 2*windowMinPendingCount

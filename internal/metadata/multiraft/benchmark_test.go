@@ -32,7 +32,7 @@ type tcpTransport struct {
 	addresses *[3]string
 }
 
-func (t tcpTransport) Send(nodeID uint32, batch []byte) {
+func (t tcpTransport) Send(nodeID protocol.NodeID, batch []byte) {
 	t.pool.Send(t.addresses[nodeID-1], rpc.Request{Method: protocol.Method_RAFT_MESSAGES, Message: &protocol.Empty{}, Payload: [][]byte{batch}})
 }
 
@@ -40,7 +40,7 @@ func (t tcpTransport) Send(nodeID uint32, batch []byte) {
 func startBenchmarkCluster(b *testing.B) (leaders []*Host) {
 	var addresses [3]string
 	var hosts []*Host
-	for nodeID := uint32(1); nodeID <= 3; nodeID++ {
+	for nodeID := protocol.NodeID(1); nodeID <= 3; nodeID++ {
 		pool := rpc.NewPool(rpc.PoolOptions{Credential: rpc.Credential{KeyID: protocol.NodeKeyID, Secret: "secret"}})
 		host, err := Open(Options{FS: vfs.Default, Directory: b.TempDir(), Transport: tcpTransport{pool: pool, addresses: &addresses}, NewStateMachine: newSequenceMachine})
 		require.NoError(b, err)
@@ -60,16 +60,16 @@ func startBenchmarkCluster(b *testing.B) (leaders []*Host) {
 			pool.Close()
 		})
 		var replicas []InitialReplica
-		for groupID := range uint32(*groupCount) {
+		for groupID := range protocol.GroupID(*groupCount) {
 			replicas = append(replicas, InitialReplica{groupID, protocol.NewReplicaID(nodeID, 1), makeReplicaIDs(1, 2, 3)})
 		}
 		require.NoError(b, host.BootstrapGroups(replicas))
 		addresses[nodeID-1], hosts = listener.Addr().String(), append(hosts, host)
 	}
 	for i, host := range hosts {
-		host.Start(uint32(i + 1))
+		host.Start(protocol.NodeID(i + 1))
 	}
-	for groupID := range uint32(*groupCount) {
+	for groupID := range protocol.GroupID(*groupCount) {
 		for tryCount := 0; len(leaders) <= int(groupID); tryCount++ {
 			require.Less(b, tryCount, 1000, "group %d has no leader", groupID)
 			if host := hosts[tryCount%3]; host.WaitForRead(b.Context(), groupID) == nil {
@@ -90,7 +90,7 @@ func getCPUTime() time.Duration {
 
 // generateLoad starts operations at random groups on a fixed schedule. It returns
 // their sorted latencies from the intended start, and the number that failed.
-func generateLoad(rate int, duration time.Duration, start func(groupID uint32, done func(error))) ([]time.Duration, int64) {
+func generateLoad(rate int, duration time.Duration, start func(groupID protocol.GroupID, done func(error))) ([]time.Duration, int64) {
 	latencies := make([]time.Duration, int(float64(rate)*duration.Seconds()))
 	var pending sync.WaitGroup
 	var errorCount atomic.Int64
@@ -99,7 +99,7 @@ func generateLoad(rate int, duration time.Duration, start func(groupID uint32, d
 	for i := range latencies {
 		offset := time.Duration(i) * time.Second / time.Duration(rate)
 		time.Sleep(offset - time.Since(startTime))
-		start(rand.Uint32N(uint32(*groupCount)), func(err error) {
+		start(protocol.GroupID(rand.Uint32N(uint32(*groupCount))), func(err error) {
 			if latencies[i] = time.Since(startTime) - offset; err != nil {
 				errorCount.Add(1)
 			}
@@ -119,7 +119,7 @@ func BenchmarkOpenLoop(b *testing.B) {
 	rand.NewChaCha8([32]byte{}).Read(data) //nolint:errcheck // It never fails.
 	var mutex sync.Mutex
 	var generators sync.WaitGroup
-	run := func(name string, rate int, start func(groupID uint32, done func(error))) {
+	run := func(name string, rate int, start func(groupID protocol.GroupID, done func(error))) {
 		generators.Go(func() {
 			latencies, errorCount := generateLoad(rate, duration, start)
 			mutex.Lock()
@@ -133,10 +133,10 @@ func BenchmarkOpenLoop(b *testing.B) {
 	}
 	for b.Loop() {
 		startCPUTime := getCPUTime()
-		run("commit", *commitRate, func(groupID uint32, done func(error)) {
+		run("commit", *commitRate, func(groupID protocol.GroupID, done func(error)) {
 			leaders[groupID].Propose(groupID, data, func(_ any, err error) { done(err) })
 		})
-		run("read", *readRate, func(groupID uint32, done func(error)) { leaders[groupID].ConfirmRead(groupID, done) })
+		run("read", *readRate, func(groupID protocol.GroupID, done func(error)) { leaders[groupID].ConfirmRead(groupID, done) })
 		time.Sleep(duration)
 		cpuTime := getCPUTime() - startCPUTime
 		generators.Wait()

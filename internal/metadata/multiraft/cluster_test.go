@@ -21,7 +21,7 @@ import (
 )
 
 type testNode struct {
-	id     uint32
+	id     protocol.NodeID
 	memory *vfs.MemFS
 	host   atomic.Pointer[Host] // nil while the node is down
 	// onOperation, if set, runs before each file operation and may fail it.
@@ -34,7 +34,7 @@ type networkFaults struct {
 	// refusesConnections makes a crashed node unreachable, not only silent.
 	refusesConnections bool
 	// isBlocked drops the batches for which it returns true.
-	isBlocked func(fromID, toID uint32, batch []byte) bool
+	isBlocked func(fromID, toID protocol.NodeID, batch []byte) bool
 }
 
 // testCluster runs hosts on crashable memory file systems. It must be used inside synctest.
@@ -48,23 +48,23 @@ type testCluster struct {
 
 	mutex sync.Mutex
 	// acknowledged maps each group's positions to the data that was acknowledged there.
-	acknowledged map[uint32]map[uint64]string
-	lastPosition map[uint32]uint64
+	acknowledged map[protocol.GroupID]map[uint64]string
+	lastPosition map[protocol.GroupID]uint64
 }
 
 const networkDelay = time.Millisecond
 
 type testTransport struct {
 	cluster *testCluster
-	fromID  uint32
+	fromID  protocol.NodeID
 }
 
-func (t testTransport) isBlocked(toID uint32, batch []byte) bool {
+func (t testTransport) isBlocked(toID protocol.NodeID, batch []byte) bool {
 	faults := t.cluster.faults.Load()
 	return t.cluster.getHost(t.fromID) == nil || faults.isBlocked != nil && faults.isBlocked(t.fromID, toID, batch)
 }
 
-func (t testTransport) Send(nodeID uint32, batch []byte) {
+func (t testTransport) Send(nodeID protocol.NodeID, batch []byte) {
 	c, faults := t.cluster, t.cluster.faults.Load()
 	c.sentBytes.Add(int64(len(batch)))
 	if t.isBlocked(nodeID, batch) || rand.IntN(100) < faults.lossPercent {
@@ -83,11 +83,11 @@ func (t testTransport) Send(nodeID uint32, batch []byte) {
 	}
 }
 
-func (t testTransport) IsReachable(nodeID uint32) bool {
+func (t testTransport) IsReachable(nodeID protocol.NodeID) bool {
 	return !t.cluster.faults.Load().refusesConnections || t.cluster.getHost(nodeID) != nil
 }
 
-func (t testTransport) SendSnapshotChunk(_ context.Context, nodeID uint32, chunk []byte) error {
+func (t testTransport) SendSnapshotChunk(_ context.Context, nodeID protocol.NodeID, chunk []byte) error {
 	time.Sleep(networkDelay + t.cluster.faults.Load().chunkDelay)
 	host := t.cluster.getHost(nodeID)
 	if host == nil || t.isBlocked(nodeID, chunk) || rand.IntN(100) < t.cluster.faults.Load().lossPercent {
@@ -97,7 +97,7 @@ func (t testTransport) SendSnapshotChunk(_ context.Context, nodeID uint32, chunk
 }
 
 // makeReplicaIDs returns the first replica of each node.
-func makeReplicaIDs(nodeIDs ...uint32) (replicaIDs []uint64) {
+func makeReplicaIDs(nodeIDs ...protocol.NodeID) (replicaIDs []uint64) {
 	for _, nodeID := range nodeIDs {
 		replicaIDs = append(replicaIDs, protocol.NewReplicaID(nodeID, 1))
 	}
@@ -106,19 +106,19 @@ func makeReplicaIDs(nodeIDs ...uint32) (replicaIDs []uint64) {
 
 // startCluster starts nodeCount nodes, of which the first voterCount host every group.
 func startCluster(t *testing.T, nodeCount, voterCount int, groupCount uint32) *testCluster {
-	c := &testCluster{t: t, groupCount: groupCount, acknowledged: map[uint32]map[uint64]string{}, lastPosition: map[uint32]uint64{}}
+	c := &testCluster{t: t, groupCount: groupCount, acknowledged: map[protocol.GroupID]map[uint64]string{}, lastPosition: map[protocol.GroupID]uint64{}}
 	c.faults.Store(&networkFaults{})
-	var nodeIDs []uint32
+	var nodeIDs []protocol.NodeID
 	for i := range nodeCount {
-		c.nodes = append(c.nodes, &testNode{id: uint32(i + 1), memory: vfs.NewCrashableMem()})
-		nodeIDs = append(nodeIDs, uint32(i+1))
+		c.nodes = append(c.nodes, &testNode{id: protocol.NodeID(i + 1), memory: vfs.NewCrashableMem()})
+		nodeIDs = append(nodeIDs, protocol.NodeID(i+1))
 	}
 	t.Cleanup(c.close)
 	for _, nodeID := range nodeIDs {
 		host, err := c.openHost(nodeID)
 		require.NoError(t, err)
 		var replicas []InitialReplica
-		for groupID := range groupCount {
+		for groupID := range protocol.GroupID(groupCount) {
 			if int(nodeID) <= voterCount {
 				replicas = append(replicas, InitialReplica{groupID, protocol.NewReplicaID(nodeID, 1), makeReplicaIDs(nodeIDs[:voterCount]...)})
 			}
@@ -132,8 +132,8 @@ func startCluster(t *testing.T, nodeCount, voterCount int, groupCount uint32) *t
 }
 
 // listDivergences maps each node that reports a divergence to the leader's node.
-func (c *testCluster) listDivergences() map[uint32]uint32 {
-	leaderIDs := map[uint32]uint32{}
+func (c *testCluster) listDivergences() map[protocol.NodeID]protocol.NodeID {
+	leaderIDs := map[protocol.NodeID]protocol.NodeID{}
 	for _, node := range c.nodes {
 		if host := node.host.Load(); host != nil {
 			for _, status := range host.ListGroups() {
@@ -156,9 +156,9 @@ func (c *testCluster) close() {
 	c.deliveries.Wait()
 }
 
-func (c *testCluster) getHost(nodeID uint32) *Host { return c.nodes[nodeID-1].host.Load() }
+func (c *testCluster) getHost(nodeID protocol.NodeID) *Host { return c.nodes[nodeID-1].host.Load() }
 
-func (c *testCluster) openHost(nodeID uint32) (*Host, error) {
+func (c *testCluster) openHost(nodeID protocol.NodeID) (*Host, error) {
 	node := c.nodes[nodeID-1]
 	fileSystem := errorfs.Wrap(cloneSafeFS{node.memory}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if onOperation := node.onOperation.Load(); onOperation != nil {
@@ -170,16 +170,16 @@ func (c *testCluster) openHost(nodeID uint32) (*Host, error) {
 	sizes.SegmentBytes, sizes.MaxLogBytes = 8<<10, 64<<10
 	return Open(Options{
 		FS: fileSystem, Directory: "data/raft", ClusterID: "test", Transport: testTransport{c, nodeID}, NewStateMachine: newSequenceMachine, Sizes: sizes,
-		AllowsFollowerLag: func(groupID uint32) bool { return groupID%2 == 1 },
+		AllowsFollowerLag: func(groupID protocol.GroupID) bool { return groupID%2 == 1 },
 	})
 }
 
-func (c *testCluster) startHost(nodeID uint32, host *Host) {
+func (c *testCluster) startHost(nodeID protocol.NodeID, host *Host) {
 	c.nodes[nodeID-1].host.Store(host)
 	host.Start(nodeID)
 }
 
-func (c *testCluster) restart(nodeID uint32) *Host {
+func (c *testCluster) restart(nodeID protocol.NodeID) *Host {
 	host, err := c.openHost(nodeID)
 	require.NoError(c.t, err)
 	c.startHost(nodeID, host)
@@ -211,7 +211,7 @@ func cloneAfterCrash(memory *vfs.MemFS) *vfs.MemFS {
 }
 
 // crash cuts the power of nodes. Each keeps none, some or all of its unsynced data.
-func (c *testCluster) crash(nodeIDs ...uint32) {
+func (c *testCluster) crash(nodeIDs ...protocol.NodeID) {
 	var hosts []*Host
 	for _, nodeID := range nodeIDs {
 		hosts = append(hosts, c.nodes[nodeID-1].host.Swap(nil))
@@ -224,8 +224,8 @@ func (c *testCluster) crash(nodeIDs ...uint32) {
 	}
 }
 
-func (c *testCluster) isolate(nodeID uint32) {
-	c.faults.Store(&networkFaults{isBlocked: func(fromID, toID uint32, _ []byte) bool { return fromID == nodeID || toID == nodeID }})
+func (c *testCluster) isolate(nodeID protocol.NodeID) {
+	c.faults.Store(&networkFaults{isBlocked: func(fromID, toID protocol.NodeID, _ []byte) bool { return fromID == nodeID || toID == nodeID }})
 }
 
 func (c *testCluster) heal() { c.faults.Store(&networkFaults{}) }
@@ -249,7 +249,7 @@ func (c *testCluster) waitUntil(description string, isMet func() bool) time.Dura
 }
 
 // findLeader returns the node that leads a group in the highest term, or 0.
-func (c *testCluster) findLeader(groupID uint32) (nodeID uint32) {
+func (c *testCluster) findLeader(groupID protocol.GroupID) (nodeID protocol.NodeID) {
 	var term uint64
 	for _, node := range c.nodes {
 		if host := node.host.Load(); host != nil {
@@ -261,10 +261,10 @@ func (c *testCluster) findLeader(groupID uint32) (nodeID uint32) {
 	return nodeID
 }
 
-func (c *testCluster) waitForEachGroup(description string, isMet func(groupID uint32) bool) time.Duration {
+func (c *testCluster) waitForEachGroup(description string, isMet func(groupID protocol.GroupID) bool) time.Duration {
 	c.t.Helper()
 	return c.waitUntil(description, func() bool {
-		for groupID := range c.groupCount {
+		for groupID := range protocol.GroupID(c.groupCount) {
 			if !isMet(groupID) {
 				return false
 			}
@@ -273,18 +273,18 @@ func (c *testCluster) waitForEachGroup(description string, isMet func(groupID ui
 	})
 }
 
-func (c *testCluster) waitForLeaders(excludedIDs ...uint32) time.Duration {
+func (c *testCluster) waitForLeaders(excludedIDs ...protocol.NodeID) time.Duration {
 	c.t.Helper()
-	return c.waitForEachGroup("every group has a leader", func(groupID uint32) bool {
+	return c.waitForEachGroup("every group has a leader", func(groupID protocol.GroupID) bool {
 		nodeID := c.findLeader(groupID)
 		return nodeID != 0 && !slices.Contains(excludedIDs, nodeID)
 	})
 }
 
-func (c *testCluster) moveLeaders(nodeID uint32) {
+func (c *testCluster) moveLeaders(nodeID protocol.NodeID) {
 	c.waitUntil("the leaders have moved", func() bool {
 		hasMoved := true
-		for groupID := range c.groupCount {
+		for groupID := range protocol.GroupID(c.groupCount) {
 			if leaderID := c.findLeader(groupID); leaderID != nodeID {
 				if hasMoved = false; leaderID != 0 {
 					c.getHost(leaderID).TransferLeadership(groupID, nodeID)
@@ -296,13 +296,13 @@ func (c *testCluster) moveLeaders(nodeID uint32) {
 }
 
 // propose makes one attempt at host, and records an acknowledgement.
-func (c *testCluster) propose(host *Host, groupID uint32, size int) error {
+func (c *testCluster) propose(host *Host, groupID protocol.GroupID, size int) error {
 	data := fmt.Sprintf("%016x%*s", rand.Uint64(), size, "")
 	result, err := host.ProposeAndWait(context.Background(), groupID, []byte(data))
 	if err != nil {
 		return err
 	}
-	if c.getHost(host.nodeID.Load()) != host {
+	if c.getHost(protocol.NodeID(host.nodeID.Load())) != host {
 		// A crashed host runs until it is closed, on a file system that the crash has replaced.
 		return newOutcomeUnknownError(groupID, "the host crashed")
 	}
@@ -320,14 +320,14 @@ func (c *testCluster) propose(host *Host, groupID uint32, size int) error {
 }
 
 // read makes one attempt at host, and fails the test if the read is stale.
-func (c *testCluster) read(host *Host, groupID uint32) error {
+func (c *testCluster) read(host *Host, groupID protocol.GroupID) error {
 	if rand.IntN(2) == 0 {
 		return c.readAfter(host.ConfirmRowRead, host, groupID)
 	}
 	return c.readAfter(host.ConfirmRead, host, groupID)
 }
 
-func (c *testCluster) readAfter(confirm func(uint32, func(error)), host *Host, groupID uint32) error {
+func (c *testCluster) readAfter(confirm func(protocol.GroupID, func(error)), host *Host, groupID protocol.GroupID) error {
 	c.mutex.Lock()
 	expectedCount := c.lastPosition[groupID]
 	c.mutex.Unlock()
@@ -344,7 +344,7 @@ func (c *testCluster) readAfter(confirm func(uint32, func(error)), host *Host, g
 }
 
 // commitEntry retries a proposal until it succeeds, and returns how long that took.
-func (c *testCluster) commitEntry(groupID uint32, size int) time.Duration {
+func (c *testCluster) commitEntry(groupID protocol.GroupID, size int) time.Duration {
 	c.t.Helper()
 	return c.waitUntil("a proposal succeeds", func() bool {
 		nodeID := c.findLeader(groupID)
@@ -355,7 +355,7 @@ func (c *testCluster) commitEntry(groupID uint32, size int) time.Duration {
 // commitEntries commits count entries in every group.
 func (c *testCluster) commitEntries(count, size int) {
 	c.t.Helper()
-	for groupID := range c.groupCount {
+	for groupID := range protocol.GroupID(c.groupCount) {
 		for range count {
 			c.commitEntry(groupID, size)
 		}
@@ -363,10 +363,10 @@ func (c *testCluster) commitEntries(count, size int) {
 }
 
 // requireConvergence checks that the nodes reach one history, which holds every acknowledged entry.
-func (c *testCluster) requireConvergence(nodeIDs ...uint32) {
+func (c *testCluster) requireConvergence(nodeIDs ...protocol.NodeID) {
 	c.t.Helper()
 	c.commitEntries(1, 0)
-	for groupID := range c.groupCount {
+	for groupID := range protocol.GroupID(c.groupCount) {
 		var expected []string
 		for _, nodeID := range nodeIDs {
 			c.waitUntil("the replica has caught up", func() bool {
@@ -386,7 +386,7 @@ func (c *testCluster) requireConvergence(nodeIDs ...uint32) {
 	}
 }
 
-func (c *testCluster) announceGroupMembership(groupID uint32, epoch uint64, voterIDs []uint64) {
+func (c *testCluster) announceGroupMembership(groupID protocol.GroupID, epoch uint64, voterIDs []uint64) {
 	for _, node := range c.nodes {
 		if host := node.host.Load(); host != nil {
 			host.SetMembership(groupID, epoch, voterIDs)
@@ -395,7 +395,7 @@ func (c *testCluster) announceGroupMembership(groupID uint32, epoch uint64, vote
 }
 
 func (c *testCluster) announceMembership(epoch uint64, voterIDs []uint64) {
-	for groupID := range c.groupCount {
+	for groupID := range protocol.GroupID(c.groupCount) {
 		c.announceGroupMembership(groupID, epoch, voterIDs)
 	}
 }
@@ -404,7 +404,7 @@ func (c *testCluster) announceMembership(epoch uint64, voterIDs []uint64) {
 func (c *testCluster) setMembership(epoch uint64, voterIDs []uint64) {
 	c.t.Helper()
 	c.announceMembership(epoch, voterIDs)
-	c.waitForEachGroup("the membership is reached", func(groupID uint32) bool {
+	c.waitForEachGroup("the membership is reached", func(groupID protocol.GroupID) bool {
 		nodeID := c.findLeader(groupID)
 		if nodeID == 0 {
 			return false
@@ -415,7 +415,7 @@ func (c *testCluster) setMembership(epoch uint64, voterIDs []uint64) {
 }
 
 func (c *testCluster) joinGroups(replicaID uint64) {
-	for groupID := range c.groupCount {
+	for groupID := range protocol.GroupID(c.groupCount) {
 		require.NoError(c.t, c.getHost(getNodeID(replicaID)).JoinGroup(groupID, replicaID))
 	}
 }

@@ -16,9 +16,9 @@ import (
 
 // blockMessages drops the batches for which isBlocked returns true. Calls of isBlocked do not overlap.
 // messages is empty for a batch of another kind.
-func (c *testCluster) blockMessages(isBlocked func(fromID, toID uint32, messages []*incomingMessage) bool) {
+func (c *testCluster) blockMessages(isBlocked func(fromID, toID protocol.NodeID, messages []*incomingMessage) bool) {
 	var mutex sync.Mutex
-	c.faults.Store(&networkFaults{isBlocked: func(fromID, toID uint32, batch []byte) bool {
+	c.faults.Store(&networkFaults{isBlocked: func(fromID, toID protocol.NodeID, batch []byte) bool {
 		var messages []*incomingMessage
 		header, body, _ := parseBatch(batch)
 		if header.kind == kindMessages {
@@ -57,8 +57,8 @@ func TestLaggingCommitIndexAcrossTwoConfigurationChanges(t *testing.T) {
 
 		var jointTime time.Time
 		var jointIndex uint64
-		isPartitioned := map[uint32]bool{}
-		c.blockMessages(func(fromID, toID uint32, messages []*incomingMessage) bool {
+		isPartitioned := map[protocol.NodeID]bool{}
+		c.blockMessages(func(fromID, toID protocol.NodeID, messages []*incomingMessage) bool {
 			hasLeaveEntry := false
 			for _, m := range messages {
 				for _, entry := range m.message.Entries {
@@ -112,7 +112,7 @@ func TestLeaderLostWhileLearnerHasTheLongestLog(t *testing.T) {
 		c.joinGroups(protocol.NewReplicaID(4, 1))
 		var jointIndex uint64
 		proposed := make(chan struct{})
-		c.blockMessages(func(fromID, toID uint32, messages []*incomingMessage) bool {
+		c.blockMessages(func(fromID, toID protocol.NodeID, messages []*incomingMessage) bool {
 			if fromID != 1 {
 				return false
 			}

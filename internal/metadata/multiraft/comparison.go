@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // entryTypeComparison extends raftpb.EntryType. Raft inspects only its own types for configuration changes.
@@ -104,12 +105,12 @@ type groupComparison struct {
 
 // makeComparisonKey returns the key of the record that keeps a group's position and divergence across restarts.
 // A snapshot includes it, so a copy of a diverged replica is reported too.
-func makeComparisonKey(groupID uint32) []byte {
+func makeComparisonKey(groupID protocol.GroupID) []byte {
 	return append(makeGroupKey(groupID, keyTagAppliedState), 1)
 }
 
 // loadRecord resets c to the stored record, at start and after a snapshot was installed.
-func (c *groupComparison) loadRecord(reader pebble.Reader, groupID uint32) error {
+func (c *groupComparison) loadRecord(reader pebble.Reader, groupID protocol.GroupID) error {
 	c.writeChecksum = unknownChecksum
 	c.result.Store(&comparisonResult{})
 	c.divergence.Store(&Divergence{})
@@ -129,7 +130,7 @@ func (c *groupComparison) loadRecord(reader pebble.Reader, groupID uint32) error
 	return decoder.Err
 }
 
-func (c *groupComparison) saveRecord(batch *pebble.Batch, groupID uint32, startKey []byte) error {
+func (c *groupComparison) saveRecord(batch *pebble.Batch, groupID protocol.GroupID, startKey []byte) error {
 	divergence := c.divergence.Load()
 	encoded := codec.AppendUints(nil, comparisonVersion, divergence.LeaderReplicaID, divergence.Index)
 	return batch.Set(makeComparisonKey(groupID), codec.AppendBytes(encoded, startKey), nil)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const comparisonInterval = comparisonIntervalTicks * tickInterval
@@ -22,7 +23,7 @@ func startComparedCluster(t *testing.T, rangeCount int) *testCluster {
 	return c
 }
 
-func (c *testCluster) restartCleanly(nodeID uint32) {
+func (c *testCluster) restartCleanly(nodeID protocol.NodeID) {
 	require.NoError(c.t, c.nodes[nodeID-1].host.Swap(nil).Close())
 	c.restart(nodeID)
 }
@@ -32,16 +33,16 @@ func TestDivergedRowIsReportedUntilItsReplicaIsReplaced(t *testing.T) {
 	key := makeRowKey(KeyPrefix(0), rangeCount)
 	changeRow := func(db *pebble.DB) error { return db.Set(key, []byte("other"), pebble.NoSync) }
 	for name, test := range map[string]struct {
-		nodeID   uint32
+		nodeID   protocol.NodeID
 		damage   func(db *pebble.DB) error
-		expected map[uint32]uint32
+		expected map[protocol.NodeID]protocol.NodeID
 	}{
-		"changed": {3, changeRow, map[uint32]uint32{3: 1}},
-		"missing": {3, func(db *pebble.DB) error { return db.Delete(key, pebble.NoSync) }, map[uint32]uint32{3: 1}},
+		"changed": {3, changeRow, map[protocol.NodeID]protocol.NodeID{3: 1}},
+		"missing": {3, func(db *pebble.DB) error { return db.Delete(key, pebble.NoSync) }, map[protocol.NodeID]protocol.NodeID{3: 1}},
 		"surplus": {3, func(db *pebble.DB) error {
 			return db.Set(makeRowKey(KeyPrefix(0), 1000), nil, pebble.NoSync)
-		}, map[uint32]uint32{3: 1}},
-		"changed at the leader": {1, changeRow, map[uint32]uint32{2: 1, 3: 1}},
+		}, map[protocol.NodeID]protocol.NodeID{3: 1}},
+		"changed at the leader": {1, changeRow, map[protocol.NodeID]protocol.NodeID{2: 1, 3: 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -71,7 +72,7 @@ func TestDivergedWriteIsReportedBeforeItsRangeIsRead(t *testing.T) {
 		c.getHost(3).getGroup(0).stateMachine.(*sequenceMachine).count++
 		c.commitEntries(1, 10)
 		time.Sleep(2 * comparisonInterval)
-		require.Equal(t, map[uint32]uint32{3: 1}, c.listDivergences())
+		require.Equal(t, map[protocol.NodeID]protocol.NodeID{3: 1}, c.listDivergences())
 		c.crash(3)
 	})
 }

@@ -35,13 +35,13 @@ type confirmationState struct {
 	isAwaitingResponse bool
 	lastStartTime      time.Time
 	overlapDelay       time.Duration
-	requests           map[uint32]*confirmRequest
+	requests           map[protocol.NodeID]*confirmRequest
 }
 
 type confirmRequest struct{ batch []byte }
 
 func (c *confirmationState) initialize() {
-	c.rounds, c.requests = map[uint64]*round{}, map[uint32]*confirmRequest{}
+	c.rounds, c.requests = map[uint64]*round{}, map[protocol.NodeID]*confirmRequest{}
 }
 
 // isConfirmed reports whether a quorum, the leader included, has confirmed the term of batch.
@@ -135,8 +135,8 @@ func (h *Host) answerConfirmRequest(header batchHeader, body []byte) error {
 	response := codec.AppendUints(startBatch(make([]byte, 0, 2*batchHeaderBytes+len(body))), header.incarnation, decoder.ReadUint())
 	groups, nodeID := *h.groups.Load(), h.nodeID.Load()
 	for decoder.HasMore() {
-		slot, groupID, sequence, term := decoder.ReadUint(), decoder.ReadUint32(), decoder.ReadUint32(), decoder.ReadUint()
-		if g := groups[groupID]; g != nil && g.ReplicaID == protocol.NewReplicaID(nodeID, sequence) && g.view.Load().term <= term {
+		slot, groupID, sequence, term := decoder.ReadUint(), protocol.GroupID(decoder.ReadUint32()), decoder.ReadUint32(), decoder.ReadUint()
+		if g := groups[groupID]; g != nil && g.ReplicaID == protocol.NewReplicaID(protocol.NodeID(nodeID), uint32(sequence)) && g.view.Load().term <= term {
 			response = codec.AppendUints(response, slot, uint64(sequence))
 		}
 	}
@@ -147,7 +147,7 @@ func (h *Host) answerConfirmRequest(header batchHeader, body []byte) error {
 	return nil
 }
 
-func (r *readTracker) receiveResponse(nodeID uint32, body []byte) error {
+func (r *readTracker) receiveResponse(nodeID protocol.NodeID, body []byte) error {
 	decoder := codec.Decoder{Remaining: body}
 	incarnation, roundID := decoder.ReadUint(), decoder.ReadUint()
 	r.mutex.Lock()
@@ -157,7 +157,7 @@ func (r *readTracker) receiveResponse(nodeID uint32, body []byte) error {
 			round.startTime = time.Time{}
 		}
 		for decoder.HasMore() {
-			slot, replicaID := decoder.ReadUint(), protocol.NewReplicaID(nodeID, decoder.ReadUint32())
+			slot, replicaID := decoder.ReadUint(), protocol.NewReplicaID(nodeID, uint32(decoder.ReadUint32()))
 			if decoder.Err != nil || slot >= uint64(len(round.batches)) {
 				decoder.Fail()
 			} else if batch := &round.batches[slot]; batch.callbacks != nil && !slices.Contains(batch.confirmedBy, replicaID) {

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const (
@@ -38,7 +40,7 @@ func (g *group) resetElection() {
 
 // Campaign makes the local replica the first candidate of a group that has no
 // leader. It never blocks.
-func (h *Host) Campaign(groupID uint32) {
+func (h *Host) Campaign(groupID protocol.GroupID) {
 	h.postToGroup(groupID, func(g *group) {
 		if g.leaderID == raft.None && h.nodeID.Load() != 0 && !g.election.isPreferred {
 			g.election = electionState{isPreferred: true}
@@ -134,7 +136,7 @@ func (l *eventLoop) computeCandidateRank(g *group) int {
 	if position < 0 {
 		return len(candidates)
 	}
-	return (position + int(g.GroupID%uint32(len(candidates)))) % len(candidates)
+	return (position + int(uint32(g.GroupID)%uint32(len(candidates)))) % len(candidates)
 }
 
 func (l *eventLoop) campaign(g *group) {

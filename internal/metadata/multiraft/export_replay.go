@@ -7,10 +7,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // WriteExportedRows writes a chunk of a group's exported rows to db.
-func WriteExportedRows(db *pebble.DB, groupID uint32, rows []byte) error {
+func WriteExportedRows(db *pebble.DB, groupID protocol.GroupID, rows []byte) error {
 	batch := db.NewBatch()
 	defer batch.Close()
 	prefix := KeyPrefix(groupID)

@@ -20,7 +20,7 @@ func isLogWrite(operation errorfs.Op) bool {
 	return operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, "/log/")
 }
 
-func (c *testCluster) delayLogWrites(nodeID uint32, delay time.Duration) {
+func (c *testCluster) delayLogWrites(nodeID protocol.NodeID, delay time.Duration) {
 	c.nodes[nodeID-1].onOperation.Store(new(func(operation errorfs.Op) error { //nolint:unparam // The hook's type requires the result.
 		if isLogWrite(operation) {
 			time.Sleep(delay)
@@ -29,7 +29,7 @@ func (c *testCluster) delayLogWrites(nodeID uint32, delay time.Duration) {
 	}))
 }
 
-func (c *testCluster) sumTerms(nodeID uint32) (sum uint64) {
+func (c *testCluster) sumTerms(nodeID protocol.NodeID) (sum uint64) {
 	for _, status := range c.getHost(nodeID).ListGroups() {
 		sum += status.Term
 	}
@@ -37,12 +37,12 @@ func (c *testCluster) sumTerms(nodeID uint32) (sum uint64) {
 }
 
 func TestFailover(t *testing.T) {
-	faults := map[string]func(c *testCluster) (excludedID uint32){
-		"crash":     func(c *testCluster) uint32 { c.crash(1); return 1 },
-		"partition": func(c *testCluster) uint32 { c.isolate(1); return 1 },
-		"restart":   func(c *testCluster) uint32 { c.crash(1); c.restart(1); return 0 },
-		"one-way partition": func(c *testCluster) uint32 {
-			c.faults.Store(&networkFaults{isBlocked: func(_, toID uint32, _ []byte) bool { return toID == 1 }})
+	faults := map[string]func(c *testCluster) (excludedID protocol.NodeID){
+		"crash":     func(c *testCluster) protocol.NodeID { c.crash(1); return 1 },
+		"partition": func(c *testCluster) protocol.NodeID { c.isolate(1); return 1 },
+		"restart":   func(c *testCluster) protocol.NodeID { c.crash(1); c.restart(1); return 0 },
+		"one-way partition": func(c *testCluster) protocol.NodeID {
+			c.faults.Store(&networkFaults{isBlocked: func(_, toID protocol.NodeID, _ []byte) bool { return toID == 1 }})
 			time.Sleep(peerTimeoutTicks * tickInterval) // The leader must first notice the silence.
 			return 1
 		},
@@ -77,8 +77,8 @@ func TestLeaderElectedAfterItsRestartIsNotDeposed(t *testing.T) {
 			time.Sleep(time.Second + rand.N(tickInterval))
 			oldStatus, _ := c.getHost(1).GetStatus(0)
 			restartTime := time.Now()
-			hasNewLeader := map[uint32]bool{}
-			c.blockMessages(func(fromID, _ uint32, messages []*incomingMessage) bool {
+			hasNewLeader := map[protocol.NodeID]bool{}
+			c.blockMessages(func(fromID, _ protocol.NodeID, messages []*incomingMessage) bool {
 				for _, m := range messages {
 					if m.messageType == raftpb.MsgAppResp && m.term > oldStatus.Term {
 						hasNewLeader[fromID] = true
@@ -102,7 +102,7 @@ func TestFollowersOfDeposedLeaderVoteWithoutTimeout(t *testing.T) {
 		c.moveLeaders(1)
 		time.Sleep(time.Second)
 		oldStatus, _ := c.getHost(1).GetStatus(0)
-		c.blockMessages(func(fromID, toID uint32, messages []*incomingMessage) bool {
+		c.blockMessages(func(fromID, toID protocol.NodeID, messages []*incomingMessage) bool {
 			return slices.ContainsFunc(messages, func(m *incomingMessage) bool {
 				isFirstVoteRequest := m.messageType == raftpb.MsgVote && m.term == oldStatus.Term+1
 				return (isFirstVoteRequest && toID != 1) || (m.messageType == raftpb.MsgPreVote && fromID == 1)
@@ -216,7 +216,7 @@ func TestDeposedLeaderConfirmsNoRead(t *testing.T) {
 		c := startCluster(t, 3, 3, 1)
 		c.moveLeaders(1)
 		c.commitEntries(1, 10)
-		c.faults.Store(&networkFaults{isBlocked: func(fromID, toID uint32, batch []byte) bool {
+		c.faults.Store(&networkFaults{isBlocked: func(fromID, toID protocol.NodeID, batch []byte) bool {
 			header, _, _ := parseBatch(batch)
 			return (fromID == 1 || toID == 1) && header.kind == kindMessages
 		}})
@@ -236,7 +236,7 @@ func TestDelayedConfirmationConfirmsNoLaterRead(t *testing.T) {
 			c := startCluster(t, 3, 3, 1)
 			c.moveLeaders(1)
 			responses := make(chan []byte, 2)
-			c.faults.Store(&networkFaults{isBlocked: func(_, _ uint32, batch []byte) bool {
+			c.faults.Store(&networkFaults{isBlocked: func(_, _ protocol.NodeID, batch []byte) bool {
 				if header, _, _ := parseBatch(batch); header.kind == kindConfirmResponse {
 					responses <- append([]byte(nil), batch...)
 				}

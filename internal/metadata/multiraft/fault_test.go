@@ -26,7 +26,7 @@ func (c *testCluster) startClients(clientCount int) (stop func()) {
 		clients.Go(func() {
 			for !isStopped.Load() {
 				time.Sleep(rand.N(20 * time.Millisecond))
-				host, groupID := c.getHost(1+rand.Uint32N(uint32(len(c.nodes)))), rand.Uint32N(c.groupCount)
+				host, groupID := c.getHost(protocol.NodeID(1+rand.Uint32N(uint32(len(c.nodes))))), protocol.GroupID(rand.Uint32N(c.groupCount))
 				switch {
 				case host == nil:
 				case rand.IntN(2) == 0:
@@ -88,15 +88,15 @@ func runRandomFaults(t *testing.T, seed uint64, hasStalls bool) {
 	stopClients := c.startClients(8)
 	defer stopClients()
 	for epoch := uint64(2); epoch < 14; epoch++ {
-		nodeID, otherID := 1+random.Uint32N(uint32(len(c.nodes))), 1+random.Uint32N(uint32(len(c.nodes)))
+		nodeID, otherID := protocol.NodeID(1+random.Uint32N(uint32(len(c.nodes)))), protocol.NodeID(1+random.Uint32N(uint32(len(c.nodes))))
 		faults := networkFaults{lossPercent: random.IntN(15), duplicatePercent: random.IntN(15), maxJitter: time.Duration(random.IntN(40)) * time.Millisecond}
 		duration := time.Duration(random.IntN(3000)) * time.Millisecond
 		action := random.IntN(7)
 		switch action {
 		case 0:
-			faults.isBlocked = func(fromID, toID uint32, _ []byte) bool { return fromID == nodeID || toID == nodeID }
+			faults.isBlocked = func(fromID, toID protocol.NodeID, _ []byte) bool { return fromID == nodeID || toID == nodeID }
 		case 1:
-			faults.isBlocked = func(fromID, toID uint32, _ []byte) bool { return toID == nodeID && fromID != otherID }
+			faults.isBlocked = func(fromID, toID protocol.NodeID, _ []byte) bool { return toID == nodeID && fromID != otherID }
 		}
 		c.faults.Store(&faults)
 		switch action {
@@ -105,7 +105,7 @@ func runRandomFaults(t *testing.T, seed uint64, hasStalls bool) {
 			time.Sleep(duration)
 			c.restart(nodeID)
 		case 3:
-			c.crash([]uint32{1, 2, 3, 4, 5, 6}[:len(c.nodes)]...)
+			c.crash([]protocol.NodeID{1, 2, 3, 4, 5, 6}[:len(c.nodes)]...)
 			for _, node := range c.nodes {
 				c.restart(node.id)
 			}
@@ -122,7 +122,7 @@ func runRandomFaults(t *testing.T, seed uint64, hasStalls bool) {
 	}
 	c.heal()
 	stopClients()
-	var nodeIDs []uint32
+	var nodeIDs []protocol.NodeID
 	for _, replicaID := range voters {
 		nodeIDs = append(nodeIDs, getNodeID(replicaID))
 	}
@@ -131,11 +131,11 @@ func runRandomFaults(t *testing.T, seed uint64, hasStalls bool) {
 }
 
 // replaceVoter gives nodeID a new, empty replica of each group, in place of its own or of another voter.
-func (c *testCluster) replaceVoter(voters []uint64, nodeID uint32, epoch uint64, interrupt func()) []uint64 {
+func (c *testCluster) replaceVoter(voters []uint64, nodeID protocol.NodeID, epoch uint64, interrupt func()) []uint64 {
 	voters = slices.Clone(voters)
 	replicaID := protocol.NewReplicaID(nodeID, uint32(epoch))
 	voters[max(slices.IndexFunc(voters, func(id uint64) bool { return getNodeID(id) == nodeID }), 0)] = replicaID
-	for groupID := range c.groupCount {
+	for groupID := range protocol.GroupID(c.groupCount) {
 		require.NoError(c.t, c.getHost(nodeID).RemoveGroup(groupID))
 	}
 	c.joinGroups(replicaID)
@@ -186,7 +186,7 @@ func TestCrashAtEveryWrite(t *testing.T) {
 			host, err := c.openHost(3)
 			require.NoError(t, err)
 			require.GreaterOrEqual(t, host.SyncCount(), state.syncCount)
-			for groupID := range c.groupCount {
+			for groupID := range protocol.GroupID(c.groupCount) {
 				history := readHistory(t, host, groupID)
 				count, err := readCount(host.DB(), KeyPrefix(groupID))
 				require.NoError(t, err)

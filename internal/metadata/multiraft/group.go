@@ -15,6 +15,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/raftlog"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // group is the local replica of one Raft group.
@@ -76,13 +77,13 @@ type groupView struct {
 
 // GroupStatus describes a local replica. The caller must not modify its slices.
 type GroupStatus struct {
-	GroupID   uint32
+	GroupID   protocol.GroupID
 	ReplicaID uint64
 	Term      uint64
 	// IsLeader is set once this replica leads and has applied all entries of earlier terms.
 	IsLeader bool
 	// LeaderNodeID is 0 if no leader is known.
-	LeaderNodeID uint32
+	LeaderNodeID protocol.NodeID
 	// IsInitialized is false while a joined replica awaits its snapshot.
 	IsInitialized bool
 	AppliedIndex  uint64
@@ -98,7 +99,7 @@ type GroupStatus struct {
 }
 
 // GetStatus returns the status of a group, and whether this host has a replica of it. It never blocks.
-func (h *Host) GetStatus(groupID uint32) (GroupStatus, bool) {
+func (h *Host) GetStatus(groupID protocol.GroupID) (GroupStatus, bool) {
 	if g := h.getGroup(groupID); g != nil {
 		return g.getStatus(), true
 	}
@@ -127,7 +128,7 @@ func (g *group) getStatus() GroupStatus {
 }
 
 // getElectedGroup returns the group if this host is its elected leader, and otherwise nil.
-func (h *Host) getElectedGroup(groupID uint32) *group {
+func (h *Host) getElectedGroup(groupID protocol.GroupID) *group {
 	g := h.getGroup(groupID)
 	if (g == nil) || !g.view.Load().isElected {
 		return nil

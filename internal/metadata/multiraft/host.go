@@ -38,7 +38,7 @@ type Host struct {
 	catchUpEndTick atomic.Int64
 	// syncNanoseconds is a moving average over the log writes.
 	syncNanoseconds atomic.Int64
-	groups          atomic.Pointer[map[uint32]*group] // copy-on-write, replaced by the event loop
+	groups          atomic.Pointer[map[protocol.GroupID]*group] // copy-on-write, replaced by the event loop
 
 	pendingProposalCount, pendingProposalBytes atomic.Int64
 	heldRedirectCount                          atomic.Int64
@@ -46,7 +46,7 @@ type Host struct {
 	space     atomic.Pointer[Space]
 	logGrowth chan struct{} // wakes watchSpace
 	// fullNodeIDs is nil unless this host or a peer is full.
-	fullNodeIDs atomic.Pointer[map[uint32]bool]
+	fullNodeIDs atomic.Pointer[map[protocol.NodeID]bool]
 
 	loop      *eventLoop
 	inbox     inbox
@@ -83,7 +83,7 @@ func Open(options Options) (*Host, error) {
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.inbox.wake = make(chan struct{}, 1)
-	h.groups.Store(&map[uint32]*group{})
+	h.groups.Store(&map[protocol.GroupID]*group{})
 	h.space.Store(&Space{})
 	h.logGrowth = make(chan struct{}, 1)
 	h.reads.initialize(h)
@@ -142,8 +142,8 @@ func recoverPanic(err *error) {
 }
 
 // Start lets the host communicate and hold elections as node nodeID, which must not be 0.
-func (h *Host) Start(nodeID uint32) {
-	h.nodeID.Store(nodeID)
+func (h *Host) Start(nodeID protocol.NodeID) {
+	h.nodeID.Store(uint32(nodeID))
 	h.inbox.addCommand(h.loop.tick)
 }
 
@@ -239,7 +239,7 @@ func (h *Host) closeStore() (err error) {
 	return err
 }
 
-func (h *Host) getGroup(groupID uint32) *group { return (*h.groups.Load())[groupID] }
+func (h *Host) getGroup(groupID protocol.GroupID) *group { return (*h.groups.Load())[groupID] }
 
 // runInLoop runs command on the event loop and waits for it.
 func (h *Host) runInLoop(command func() error) error {
@@ -258,7 +258,7 @@ func (h *Host) waitForResult(result <-chan error) error {
 }
 
 // postToGroup runs command on the event loop if the group is running there.
-func (h *Host) postToGroup(groupID uint32, command func(g *group)) {
+func (h *Host) postToGroup(groupID protocol.GroupID, command func(g *group)) {
 	h.inbox.addCommand(func() {
 		if g := h.getGroup(groupID); g != nil && g.node != nil {
 			command(g)
@@ -266,4 +266,4 @@ func (h *Host) postToGroup(groupID uint32, command func(g *group)) {
 	})
 }
 
-func getNodeID(replicaID uint64) uint32 { return uint32(replicaID >> 32) }
+func getNodeID(replicaID uint64) protocol.NodeID { return protocol.NodeID(replicaID >> 32) }

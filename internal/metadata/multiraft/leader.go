@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const (
@@ -201,7 +202,7 @@ func (l *eventLoop) transferLeadership(g *group, isEligible func(replicaID uint6
 
 // TransferLeadership asks the local leader of a group to hand over to the voter on
 // nodeID. It never blocks, and does nothing unless that voter is healthy and its host is not catching up.
-func (h *Host) TransferLeadership(groupID uint32, nodeID uint32) {
+func (h *Host) TransferLeadership(groupID protocol.GroupID, nodeID protocol.NodeID) {
 	h.postToGroup(groupID, func(g *group) {
 		h.loop.transferLeadership(g, func(replicaID uint64) bool {
 			return (getNodeID(replicaID) == nodeID) && !h.loop.peers[nodeID].contact.isCatchingUp

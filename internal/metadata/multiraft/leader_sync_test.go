@@ -9,21 +9,23 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 func TestCommitWaitsForTheFastestMajorityOfDisks(t *testing.T) {
 	const syncDelay = 300 * time.Millisecond
 	for name, test := range map[string]struct {
 		voterCount    int
-		slowNodeIDs   []uint32
+		slowNodeIDs   []protocol.NodeID
 		needsSlowDisk bool
 	}{
-		"leader of 3":              {3, []uint32{1}, false},
-		"leader and follower of 3": {3, []uint32{1, 2}, true},
-		"followers of 3":           {3, []uint32{2, 3}, true},
-		"leader and follower of 5": {5, []uint32{1, 2}, false},
-		"majority of 5":            {5, []uint32{1, 2, 3}, true},
-		"only voter":               {1, []uint32{1}, true},
+		"leader of 3":              {3, []protocol.NodeID{1}, false},
+		"leader and follower of 3": {3, []protocol.NodeID{1, 2}, true},
+		"followers of 3":           {3, []protocol.NodeID{2, 3}, true},
+		"leader and follower of 5": {5, []protocol.NodeID{1, 2}, false},
+		"majority of 5":            {5, []protocol.NodeID{1, 2, 3}, true},
+		"only voter":               {1, []protocol.NodeID{1}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -77,7 +79,7 @@ func TestFormerLeaderAcknowledgesOnlySyncedEntries(t *testing.T) {
 		c.commitEntries(1, 10)
 		syncedIndex := c.getHost(1).getGroup(0).appliedIndex.Load()
 		startTime := time.Now()
-		c.faults.Store(&networkFaults{isBlocked: func(fromID, toID uint32, batch []byte) bool {
+		c.faults.Store(&networkFaults{isBlocked: func(fromID, toID protocol.NodeID, batch []byte) bool {
 			header, body, _ := parseBatch(batch)
 			if (fromID != 1) || (header.kind != kindMessages) || (time.Since(startTime) >= syncDelay) {
 				return false
@@ -101,7 +103,7 @@ func TestFormerLeaderAcknowledgesOnlySyncedEntries(t *testing.T) {
 }
 
 // hangLogWrites blocks the node's log writes until resume is called, or the test ends.
-func (c *testCluster) hangLogWrites(nodeID uint32) (resume func()) {
+func (c *testCluster) hangLogWrites(nodeID protocol.NodeID) (resume func()) {
 	ctx, resume := context.WithCancel(c.t.Context())
 	c.nodes[nodeID-1].onOperation.Store(new(func(operation errorfs.Op) error { //nolint:unparam // The hook's type.
 		if isLogWrite(operation) {
@@ -117,12 +119,12 @@ func TestLeaderStaysWhileMostDisksHang(t *testing.T) {
 	for name, test := range map[string]struct {
 		voterCount int
 		// The disks of lateNodeIDs hang just before node 1 would hand over, and have no pending write.
-		earlyNodeIDs, lateNodeIDs []uint32
+		earlyNodeIDs, lateNodeIDs []protocol.NodeID
 	}{
-		"leader and follower":       {3, []uint32{1, 2}, nil},
-		"leader, then one follower": {3, []uint32{1}, []uint32{2}},
-		"leader, then followers":    {3, []uint32{1}, []uint32{2, 3}},
-		"three followers":           {5, []uint32{2, 3, 4}, nil},
+		"leader and follower":       {3, []protocol.NodeID{1, 2}, nil},
+		"leader, then one follower": {3, []protocol.NodeID{1}, []protocol.NodeID{2}},
+		"leader, then followers":    {3, []protocol.NodeID{1}, []protocol.NodeID{2, 3}},
+		"three followers":           {5, []protocol.NodeID{2, 3, 4}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -139,9 +141,9 @@ func TestLeaderStaysWhileMostDisksHang(t *testing.T) {
 					c.hangLogWrites(nodeID)
 				}
 				time.Sleep(time.Second)
-				leader.TransferLeadership(1, uint32(test.voterCount))
+				leader.TransferLeadership(1, protocol.NodeID(test.voterCount))
 				time.Sleep(5 * time.Second)
-				for groupID := range c.groupCount {
+				for groupID := range protocol.GroupID(c.groupCount) {
 					require.NoError(t, c.read(leader, groupID))
 				}
 			})
@@ -156,7 +158,7 @@ func TestHungFollowerHoldsBoundedResponses(t *testing.T) {
 		c.commitEntries(1, 10)
 		resume := c.hangLogWrites(2)
 		c.hangLogWrites(3)
-		for groupID := range c.groupCount {
+		for groupID := range protocol.GroupID(c.groupCount) {
 			c.getHost(1).Propose(groupID, []byte("entry"), func(any, error) {})
 		}
 		time.Sleep(30 * time.Second)

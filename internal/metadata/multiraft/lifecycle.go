@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/raftlog"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // ErrReplicaRemoved reports an attempt to add a replica that this store has removed.
@@ -33,7 +34,7 @@ func (h *Host) recoverGroups() error {
 			}
 		}
 	}
-	groups := map[uint32]*group{}
+	groups := map[protocol.GroupID]*group{}
 	for groupID, groupLog := range log.Groups() {
 		g := h.newGroup(groupLog.Replica)
 		g.log, groups[groupID] = groupLog, g
@@ -66,7 +67,7 @@ func (h *Host) changeLifecycle(change func() error) error {
 
 // InitialReplica is one of a group's first replicas. All of them must have the same VoterIDs.
 type InitialReplica struct {
-	GroupID   uint32
+	GroupID   protocol.GroupID
 	ReplicaID uint64
 	VoterIDs  []uint64
 }
@@ -85,14 +86,14 @@ func (h *Host) BootstrapGroups(replicas []InitialReplica) error {
 }
 
 // BootstrapGroup is BootstrapGroups for one replica.
-func (h *Host) BootstrapGroup(groupID uint32, replicaID uint64, voterIDs []uint64) error {
+func (h *Host) BootstrapGroup(groupID protocol.GroupID, replicaID uint64, voterIDs []uint64) error {
 	return h.BootstrapGroups([]InitialReplica{{groupID, replicaID, voterIDs}})
 }
 
 // JoinGroup durably creates an empty replica, which neither votes nor campaigns
 // until a leader has sent it a snapshot. It does nothing if the replica exists.
 // Another replica of the group must be removed first.
-func (h *Host) JoinGroup(groupID uint32, replicaID uint64) error {
+func (h *Host) JoinGroup(groupID protocol.GroupID, replicaID uint64) error {
 	if _, err := normalizeVoters([]uint64{replicaID}); err != nil {
 		return err
 	}
@@ -101,7 +102,7 @@ func (h *Host) JoinGroup(groupID uint32, replicaID uint64) error {
 
 // addGroups requires lifecycleLock, which also keeps the log's removed replicas from changing.
 func (h *Host) addGroups(replicas []InitialReplica) error {
-	added, states := map[uint32]*group{}, map[uint32]appliedState{}
+	added, states := map[protocol.GroupID]*group{}, map[protocol.GroupID]appliedState{}
 	for _, initial := range replicas {
 		replica := raftlog.Replica{GroupID: initial.GroupID, ReplicaID: initial.ReplicaID}
 		existing := cmp.Or(h.getGroup(replica.GroupID), added[replica.GroupID])
@@ -130,14 +131,14 @@ func (h *Host) addGroups(replicas []InitialReplica) error {
 				return err
 			}
 		}
-		h.updateGroups(func(groups map[uint32]*group) { maps.Copy(groups, added) })
+		h.updateGroups(func(groups map[protocol.GroupID]*group) { maps.Copy(groups, added) })
 		return nil
 	})
 }
 
 // RemoveGroup durably deletes the local replica of a group, if there is one.
 // Its replica ID can never be added to this store again.
-func (h *Host) RemoveGroup(groupID uint32) error {
+func (h *Host) RemoveGroup(groupID protocol.GroupID) error {
 	return h.changeLifecycle(func() error {
 		g := h.getGroup(groupID)
 		if g == nil {
@@ -147,7 +148,7 @@ func (h *Host) RemoveGroup(groupID uint32) error {
 			h.loop.stopNode(g)
 			h.loop.log.RemoveGroup(g.log)
 			h.loop.arePeersStale = true
-			h.updateGroups(func(groups map[uint32]*group) { delete(groups, groupID) })
+			h.updateGroups(func(groups map[protocol.GroupID]*group) { delete(groups, groupID) })
 			return nil
 		})
 		if err != nil {
@@ -176,19 +177,19 @@ func (h *Host) changeLog(change func() error) error {
 	return h.waitForResult(result)
 }
 
-func (h *Host) updateGroups(update func(groups map[uint32]*group)) {
+func (h *Host) updateGroups(update func(groups map[protocol.GroupID]*group)) {
 	groups := maps.Clone(*h.groups.Load())
 	update(groups)
 	h.groups.Store(&groups)
 }
 
-func getGroupSpan(groupID uint32) pebble.KeyRange {
+func getGroupSpan(groupID protocol.GroupID) pebble.KeyRange {
 	return pebble.KeyRange{Start: makeGroupKey(groupID, keyTagAppliedState), End: makeGroupKey(groupID, keyTagEnd)}
 }
 
 // flushGroupKeys reports whether a group has keys, and flushes them if so. An
 // excision that overlaps the memtable would block all commits during that flush.
-func (h *Host) flushGroupKeys(groupID uint32) (bool, error) {
+func (h *Host) flushGroupKeys(groupID protocol.GroupID) (bool, error) {
 	_, closer, err := h.db.Get(makeGroupKey(groupID, keyTagAppliedState))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false, nil
@@ -198,7 +199,7 @@ func (h *Host) flushGroupKeys(groupID uint32) (bool, error) {
 	return true, errors.Join(closer.Close(), h.flushDatabase())
 }
 
-func (h *Host) deleteGroupKeys(groupID uint32) error {
+func (h *Host) deleteGroupKeys(groupID protocol.GroupID) error {
 	hasKeys, err := h.flushGroupKeys(groupID)
 	if err != nil || !hasKeys {
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/base/invariants"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/raftlog"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // eventLoop is the one goroutine that steps all Raft groups. Each iteration ends
@@ -22,7 +23,7 @@ type eventLoop struct {
 	dirtyGroups []*group
 	appliers    []*applier
 
-	peers         map[uint32]*peer
+	peers         map[protocol.NodeID]*peer
 	queuedPeers   []*peer
 	arePeersStale bool
 
@@ -47,7 +48,7 @@ type syncWaiter struct {
 }
 
 func newEventLoop(h *Host, log *raftlog.Log) *eventLoop {
-	return &eventLoop{host: h, log: log, peers: map[uint32]*peer{}, frames: make(chan *raftlog.Frame, 1)}
+	return &eventLoop{host: h, log: log, peers: map[protocol.NodeID]*peer{}, frames: make(chan *raftlog.Frame, 1)}
 }
 
 func (l *eventLoop) run() {

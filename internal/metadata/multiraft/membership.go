@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // configuration is an immutable Raft configuration. Its lists are sorted.
@@ -75,7 +76,7 @@ type desiredMembership struct {
 // SetMembership sets the voters that the local replica works toward whenever it
 // leads. It never blocks. An epoch below the configuration's, or below that of an
 // earlier call, is ignored. The setting is not persistent.
-func (h *Host) SetMembership(groupID uint32, epoch uint64, voterIDs []uint64) {
+func (h *Host) SetMembership(groupID protocol.GroupID, epoch uint64, voterIDs []uint64) {
 	voters, err := normalizeVoters(voterIDs)
 	if err != nil {
 		h.options.Logger.Error("ignoring invalid membership", "group_id", groupID, "epoch", epoch, "error", err)

@@ -62,7 +62,7 @@ func TestReplaceDeadVoterAndDeadLearner(t *testing.T) {
 		c := startCluster(t, 5, 3, 2)
 		c.crash(3, 4)
 		c.waitForLeaders()
-		for groupID := range c.groupCount {
+		for groupID := range protocol.GroupID(c.groupCount) {
 			c.getHost(c.findLeader(groupID)).SetMembership(groupID, 2, makeReplicaIDs(1, 2, 4))
 		}
 		time.Sleep(5 * time.Second)
@@ -120,7 +120,7 @@ func TestMovingTheLeaderDoesNotStallWrites(t *testing.T) {
 		c.commitEntries(3, 10)
 		c.joinGroups(protocol.NewReplicaID(4, 1))
 		var writers sync.WaitGroup
-		for groupID := range c.groupCount {
+		for groupID := range protocol.GroupID(c.groupCount) {
 			time.Sleep(7 * networkDelay)
 			c.announceGroupMembership(groupID, 1, makeReplicaIDs(2, 3, 4))
 			writers.Go(func() {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // After two servers have swapped addresses, each receives the other's batches until the map has the change.
@@ -25,7 +27,7 @@ func TestBatchForAnotherNodeIsRefused(t *testing.T) {
 
 		var mutex sync.Mutex
 		var batches [][]byte
-		c.faults.Store(&networkFaults{isBlocked: func(fromID, toID uint32, batch []byte) bool {
+		c.faults.Store(&networkFaults{isBlocked: func(fromID, toID protocol.NodeID, batch []byte) bool {
 			mutex.Lock()
 			defer mutex.Unlock()
 			if fromID == 1 && toID == 2 {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/raftlog"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 var moveStateCount = flag.Int("move-states", 150, "states per case of TestMoveFinishesFromEveryState")
@@ -157,7 +158,7 @@ func (c *testCluster) storeStates(move replicaMove, replicaID uint64, states []m
 	require.NoError(c.t, err)
 	var replicas []InitialReplica
 	for groupID := range states {
-		replicas = append(replicas, InitialReplica{uint32(groupID), replicaID, move.oldVoters})
+		replicas = append(replicas, InitialReplica{protocol.GroupID(groupID), replicaID, move.oldVoters})
 	}
 	require.NoError(c.t, host.addGroups(replicas))
 	entries := move.makeLog(c.t)
@@ -165,7 +166,7 @@ func (c *testCluster) storeStates(move replicaMove, replicaID uint64, states []m
 		for groupID, state := range states {
 			progress := state[getNodeID(replicaID)]
 			hardState := raftlog.HardState{Term: moveTerm, Commit: progress.commitIndex}
-			host.getGroup(uint32(groupID)).log.Save(hardState, entries[:progress.lastIndex-firstMoveIndex+1])
+			host.getGroup(protocol.GroupID(groupID)).log.Save(hardState, entries[:progress.lastIndex-firstMoveIndex+1])
 		}
 		return nil
 	}))
@@ -177,8 +178,8 @@ func (c *testCluster) storeStates(move replicaMove, replicaID uint64, states []m
 func TestMoveFinishesFromEveryState(t *testing.T) {
 	for _, move := range listTestedMoves() {
 		// Node 1 may leave and the last node may join. The nodes between them are interchangeable.
-		lastID := uint32(len(move.listReplicaIDs()))
-		for _, lostNodeIDs := range [][]uint32{{}, {1}, {2}, {lastID}, {1, 2}, {1, lastID}, {2, 3}, {2, lastID}} {
+		lastID := protocol.NodeID(len(move.listReplicaIDs()))
+		for _, lostNodeIDs := range [][]protocol.NodeID{{}, {1}, {2}, {lastID}, {1, 2}, {1, lastID}, {2, 3}, {2, lastID}} {
 			lostIDs := makeReplicaIDs(lostNodeIDs...)
 			if !move.toleratesLoss(lostIDs) {
 				continue
@@ -229,13 +230,13 @@ func resumeMoves(t *testing.T, move replicaMove, lostIDs []uint64, states []move
 		c.restart(getNodeID(replicaID))
 	}
 	for groupID, state := range states {
-		hasLeader := func() bool { return c.findLeader(uint32(groupID)) != 0 }
+		hasLeader := func() bool { return c.findLeader(protocol.GroupID(groupID)) != 0 }
 		electionTime += c.waitUntil(fmt.Sprintf("state %v has a leader", state), hasLeader)
 	}
 	c.finishMove(move, lostIDs)
 	entries := move.makeLog(t)
 	for groupID, state := range states {
-		history := readHistory(t, c.getHost(c.findLeader(uint32(groupID))), uint32(groupID))
+		history := readHistory(t, c.getHost(c.findLeader(protocol.GroupID(groupID))), protocol.GroupID(groupID))
 		for _, entry := range entries[:move.computeCommitIndex(state)-firstMoveIndex+1] {
 			if entry.GetType() == raftpb.EntryNormal {
 				require.Contains(t, history, string(entry.Data), "state %+v", state)
@@ -249,9 +250,9 @@ func resumeMoves(t *testing.T, move replicaMove, lostIDs []uint64, states []move
 // delay, so one crash interrupts them at all steps.
 func TestMoveSurvivesCrashAtEveryStep(t *testing.T) {
 	for _, move := range listTestedMoves() {
-		lastID := uint32(len(move.listReplicaIDs()))
-		for leaderID := uint32(1); leaderID <= uint32(min(len(move.oldVoters), 2)); leaderID++ {
-			for _, crashedID := range slices.Compact([]uint32{1, 2, lastID}) {
+		lastID := protocol.NodeID(len(move.listReplicaIDs()))
+		for leaderID := protocol.NodeID(1); leaderID <= protocol.NodeID(min(len(move.oldVoters), 2)); leaderID++ {
+			for _, crashedID := range slices.Compact([]protocol.NodeID{1, 2, lastID}) {
 				for _, isLost := range slices.Compact([]bool{false, move.toleratesLoss(makeReplicaIDs(crashedID))}) {
 					name := fmt.Sprintf("%s leader=%d crashed=%d lost=%t", move.name, leaderID, crashedID, isLost)
 					t.Run(name, func(t *testing.T) {
@@ -264,7 +265,7 @@ func TestMoveSurvivesCrashAtEveryStep(t *testing.T) {
 	}
 }
 
-func crashDuringMoves(t *testing.T, move replicaMove, leaderID, crashedID uint32, isLost bool) {
+func crashDuringMoves(t *testing.T, move replicaMove, leaderID, crashedID protocol.NodeID, isLost bool) {
 	c := startCluster(t, len(move.listReplicaIDs()), len(move.oldVoters), 96)
 	c.moveLeaders(leaderID)
 	for _, replicaID := range move.listAddedIDs() {
@@ -272,7 +273,7 @@ func crashDuringMoves(t *testing.T, move replicaMove, leaderID, crashedID uint32
 	}
 	stopClients := c.startClients(32)
 	defer stopClients()
-	for groupID := range c.groupCount {
+	for groupID := range protocol.GroupID(c.groupCount) {
 		c.announceGroupMembership(groupID, moveEpoch, move.newVoters)
 		time.Sleep(networkDelay)
 	}
@@ -285,7 +286,7 @@ func crashDuringMoves(t *testing.T, move replicaMove, leaderID, crashedID uint32
 	t.Logf("all groups had a leader after %s", c.waitForLeaders())
 	c.finishMove(move, lostIDs)
 	stopClients()
-	var nodeIDs []uint32
+	var nodeIDs []protocol.NodeID
 	for _, replicaID := range subtractIDs(move.newVoters, lostIDs) {
 		nodeIDs = append(nodeIDs, getNodeID(replicaID))
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // Timers count ticks of the event loop, so a pause of this process expires none of them.
@@ -55,11 +57,11 @@ const (
 type Transport interface {
 	// Send delivers batch to the peer's Host.Receive. It never blocks, may drop
 	// the batch, and does not retain it.
-	Send(nodeID uint32, batch []byte)
+	Send(nodeID protocol.NodeID, batch []byte)
 	// IsReachable is false while connections to the peer fail. It is a hint, and never blocks.
-	IsReachable(nodeID uint32) bool
+	IsReachable(nodeID protocol.NodeID) bool
 	// SendSnapshotChunk returns the result of the peer's Host.ReceiveSnapshotChunk.
-	SendSnapshotChunk(ctx context.Context, nodeID uint32, chunk []byte) error
+	SendSnapshotChunk(ctx context.Context, nodeID protocol.NodeID, chunk []byte) error
 }
 
 // DefaultBlockCacheBytes is the default of Sizes.BlockCacheBytes.
@@ -96,15 +98,15 @@ type Options struct {
 	ClusterID string
 	Transport Transport
 	// NewStateMachine is called by Open, BootstrapGroup and JoinGroup, once per replica.
-	NewStateMachine func(groupID uint32) StateMachine
+	NewStateMachine func(groupID protocol.GroupID) StateMachine
 	// OnLeaderChange, if set, is called when GroupStatus.IsLeader changes. It runs
 	// on the event loop, so it may call only the Host methods that never block.
 	// The call with true precedes the term's first confirmed read, and the call
 	// with false precedes the removal or replacement of the group's keys.
-	OnLeaderChange func(groupID uint32, isLeader bool)
+	OnLeaderChange func(groupID protocol.GroupID, isLeader bool)
 	// AllowsFollowerLag, if set, selects the groups whose state only the leader reads. Their
 	// followers apply entries in runs, up to 500 ms after the leader instead of 100 ms.
-	AllowsFollowerLag func(groupID uint32) bool
+	AllowsFollowerLag func(groupID protocol.GroupID) bool
 	Logger            *slog.Logger
 	Registerer        prometheus.Registerer
 	Sizes             Sizes
@@ -118,10 +120,10 @@ func (o *Options) setDefaults() {
 	o.Sizes.MaxLogBytes = cmp.Or(o.Sizes.MaxLogBytes, 1<<30)
 	o.Sizes.ComparedRangeBytes = cmp.Or(o.Sizes.ComparedRangeBytes, 1<<20)
 	if o.AllowsFollowerLag == nil {
-		o.AllowsFollowerLag = func(uint32) bool { return false }
+		o.AllowsFollowerLag = func(protocol.GroupID) bool { return false }
 	}
 	if o.OnLeaderChange == nil {
-		o.OnLeaderChange = func(uint32, bool) {}
+		o.OnLeaderChange = func(protocol.GroupID, bool) {}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/curlew-genomics/cpstore/internal/base/invariants"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const neverTick = math.MinInt32
@@ -26,12 +27,12 @@ type contact struct {
 // peerTable is updated by Receive, so a backlog in the inbox cannot make a peer look silent.
 type peerTable struct {
 	mutex           sync.Mutex
-	contacts        map[uint32]*contact
+	contacts        map[protocol.NodeID]*contact
 	witnessedCounts map[uint64]uint64
 }
 
 func (t *peerTable) initialize(witnessedCounts map[uint64]uint64) {
-	t.contacts, t.witnessedCounts = map[uint32]*contact{}, witnessedCounts
+	t.contacts, t.witnessedCounts = map[protocol.NodeID]*contact{}, witnessedCounts
 }
 
 func newContact() *contact {
@@ -78,7 +79,7 @@ func (h *Host) GetWitnessedCount(storeID uint64) uint64 {
 // not retain batch. It may run a few ConfirmRead callbacks.
 func (h *Host) Receive(batch []byte) error {
 	header, body, err := parseBatch(batch)
-	nodeID := h.nodeID.Load()
+	nodeID := protocol.NodeID(h.nodeID.Load())
 	if err != nil || nodeID == 0 || !h.beginTask() {
 		return err
 	}
@@ -93,7 +94,7 @@ func (h *Host) Receive(batch []byte) error {
 	}
 	switch header.kind {
 	case kindMessages:
-		messages, err := decodeMessages(bytes.Clone(body), header.nodeID, nodeID)
+		messages, err := decodeMessages(bytes.Clone(body), header.nodeID, protocol.NodeID(nodeID))
 		for _, m := range messages {
 			m.incarnation = header.incarnation
 		}
@@ -111,7 +112,7 @@ func (h *Host) Receive(batch []byte) error {
 
 // peer is the event loop's state of another node.
 type peer struct {
-	nodeID      uint32
+	nodeID      protocol.NodeID
 	contact     contact // as of the last tick
 	sharesGroup bool
 	// isLive: batches pass in both directions. It affects only timing, never safety.
@@ -122,7 +123,7 @@ type peer struct {
 	isBatchQueued            bool
 }
 
-func (l *eventLoop) getPeer(nodeID uint32) *peer {
+func (l *eventLoop) getPeer(nodeID protocol.NodeID) *peer {
 	p := l.peers[nodeID]
 	if p == nil {
 		p = &peer{nodeID: nodeID, contact: *newContact(), batch: startBatch(nil)}
@@ -142,7 +143,7 @@ func (l *eventLoop) hasLiveQuorum(g *group) bool {
 }
 
 // hasTimedOut reports whether a peer is no longer live after silentTicks.
-func (l *eventLoop) hasTimedOut(nodeID uint32, silentTicks int64) bool {
+func (l *eventLoop) hasTimedOut(nodeID protocol.NodeID, silentTicks int64) bool {
 	return silentTicks > peerTimeoutTicks || silentTicks > unreachableTimeoutTicks && !l.host.options.Transport.IsReachable(nodeID)
 }
 

@@ -25,7 +25,7 @@ type proposal struct {
 // is called. It never blocks. done is called once, possibly before Propose returns,
 // and must not block. It receives the result of StateMachine.Apply, or a
 // *protocol.Error; only after OUTCOME_UNKNOWN can the entry still be applied.
-func (h *Host) Propose(groupID uint32, data []byte, done func(result any, err error)) {
+func (h *Host) Propose(groupID protocol.GroupID, data []byte, done func(result any, err error)) {
 	if len(data) == 0 || len(data) > MaxProposalBytes {
 		done(nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "proposal has %d bytes, expected 1 to %d", len(data), MaxProposalBytes))
 		return
@@ -47,13 +47,13 @@ func (h *Host) Propose(groupID uint32, data []byte, done func(result any, err er
 }
 
 // redirectProposal refuses p. It counts as pending until then, which bounds the data that held refusals retain.
-func (h *Host) redirectProposal(groupID uint32, p proposal) {
+func (h *Host) redirectProposal(groupID protocol.GroupID, p proposal) {
 	h.redirectRequest(groupID, func(err error) { h.completeProposal(p, nil, err) })
 }
 
 // ProposeAndWait is the blocking form of Propose. If ctx ends first it returns
 // OUTCOME_UNKNOWN, and data must never be modified.
-func (h *Host) ProposeAndWait(ctx context.Context, groupID uint32, data []byte) (any, error) {
+func (h *Host) ProposeAndWait(ctx context.Context, groupID protocol.GroupID, data []byte) (any, error) {
 	var result any
 	completed := make(chan error, 1)
 	h.Propose(groupID, data, func(applied any, err error) {
@@ -68,7 +68,7 @@ func (h *Host) ProposeAndWait(ctx context.Context, groupID uint32, data []byte) 
 	}
 }
 
-func newOutcomeUnknownError(groupID uint32, reason string) error {
+func newOutcomeUnknownError(groupID protocol.GroupID, reason string) error {
 	return protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "proposal to group %d may or may not be applied: %s", groupID, reason)
 }
 

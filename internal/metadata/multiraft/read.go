@@ -82,17 +82,21 @@ func (r *readTracker) initialize(h *Host) {
 // that any replica had applied before the call, and so every acknowledged proposal.
 // Only the leader confirms reads. It never blocks. done is called once, possibly
 // before ConfirmRead returns; it may read the database but must not block.
-func (h *Host) ConfirmRead(groupID uint32, done func(err error)) { h.queueRead(groupID, false, done) }
+func (h *Host) ConfirmRead(groupID protocol.GroupID, done func(err error)) {
+	h.queueRead(groupID, false, done)
+}
 
 // ConfirmRowRead is ConfirmRead without the wait for the applier. The database then reflects every entry that a leader
 // had applied before the call, but the state machine may not have published the last ones. So it suffices for a read
 // of rows, in a group that only its leader reads. In any other group it equals ConfirmRead.
-func (h *Host) ConfirmRowRead(groupID uint32, done func(err error)) { h.queueRead(groupID, true, done) }
+func (h *Host) ConfirmRowRead(groupID protocol.GroupID, done func(err error)) {
+	h.queueRead(groupID, true, done)
+}
 
 // AllowsProvisionalRead reports whether this host is the established leader of a group whose reads need a round.
 // Rows that the caller then reads are valid only if a ConfirmRowRead that it starts afterwards succeeds within the
 // same leadership. It is false unless Options.AllowsFollowerLag selects the group. docs/reads.md has the proof.
-func (h *Host) AllowsProvisionalRead(groupID uint32) bool {
+func (h *Host) AllowsProvisionalRead(groupID protocol.GroupID) bool {
 	g := h.getGroup(groupID)
 	if (g == nil) || !g.allowsFollowerLag {
 		return false
@@ -101,7 +105,7 @@ func (h *Host) AllowsProvisionalRead(groupID uint32) bool {
 	return batch.view.isLeader && (g.announcedTerm.Load() == batch.view.term) && !batch.isConfirmed()
 }
 
-func (h *Host) queueRead(groupID uint32, isRowRead bool, done func(err error)) {
+func (h *Host) queueRead(groupID protocol.GroupID, isRowRead bool, done func(err error)) {
 	g := h.getElectedGroup(groupID)
 	if g == nil {
 		h.redirectRequest(groupID, done)
@@ -134,7 +138,7 @@ func (h *Host) queueRead(groupID uint32, isRowRead bool, done func(err error)) {
 }
 
 // WaitForRead is the blocking form of ConfirmRead.
-func (h *Host) WaitForRead(ctx context.Context, groupID uint32) error {
+func (h *Host) WaitForRead(ctx context.Context, groupID protocol.GroupID) error {
 	completed := make(chan error, 1)
 	h.ConfirmRead(groupID, func(err error) { completed <- err })
 	select {

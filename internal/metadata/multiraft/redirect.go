@@ -23,12 +23,12 @@ type heldRedirects struct {
 	callbacks []func(error)
 }
 
-func newNotLeaderError(groupID uint32, leaderID uint64) error {
+func newNotLeaderError(groupID protocol.GroupID, leaderID uint64) error {
 	return protocol.NewNotLeaderError(groupID, getNodeID(leaderID))
 }
 
 // redirectRequest calls done with NOT_LEADER, at once unless the group expects a new leader. It never blocks.
-func (h *Host) redirectRequest(groupID uint32, done func(error)) {
+func (h *Host) redirectRequest(groupID protocol.GroupID, done func(error)) {
 	g := h.getGroup(groupID)
 	if g == nil {
 		done(newNotLeaderError(groupID, raft.None))

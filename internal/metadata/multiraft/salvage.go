@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const (
@@ -52,7 +54,7 @@ func (p logPosition) isAfter(other logPosition) bool {
 
 // FindNewestStore returns the store whose replica of a group would win an election among them,
 // or nil if none has an initialized replica.
-func FindNewestStore(stores []*OfflineStore, groupID uint32) (newest *OfflineStore, err error) {
+func FindNewestStore(stores []*OfflineStore, groupID protocol.GroupID) (newest *OfflineStore, err error) {
 	var newestPosition logPosition
 	for _, store := range stores {
 		g := store.host.getGroup(groupID)
@@ -72,7 +74,7 @@ func FindNewestStore(stores []*OfflineStore, groupID uint32) (newest *OfflineSto
 
 // ImportGroup creates replicaID, the only voter of a group, from the replica in source. The host must not be started.
 // It applies the whole log, because the lost replicas may have committed entries that source holds as uncommitted.
-func (h *Host) ImportGroup(source *OfflineStore, groupID uint32, replicaID, unixSeconds uint64) error {
+func (h *Host) ImportGroup(source *OfflineStore, groupID protocol.GroupID, replicaID, unixSeconds uint64) error {
 	original := source.host.getGroup(groupID)
 	if err := copyKeys(source.host.db, h.db, KeyPrefix(groupID), getGroupSpan(groupID).End); err != nil {
 		return err
@@ -138,7 +140,7 @@ func copyKeys(source, target *pebble.DB, start, end []byte) error {
 
 // PreviewLog loads machine from the store's replica of a group, applies the rest of its log and publishes the result.
 // The store does not change. All writes of those entries must fit in memory.
-func (s *OfflineStore) PreviewLog(groupID uint32, machine StateMachine) error {
+func (s *OfflineStore) PreviewLog(groupID protocol.GroupID, machine StateMachine) error {
 	err := machine.Load(s.host.db)
 	if err != nil {
 		return err

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // sequenceMachine stores each entry under its position in the group's history, and returns that position.
@@ -49,11 +51,11 @@ func (m *sequenceMachine) Apply(batch *pebble.Batch, _ uint64, data []byte) (any
 
 func (m *sequenceMachine) Publish() {}
 
-func newSequenceMachine(groupID uint32) StateMachine {
+func newSequenceMachine(groupID protocol.GroupID) StateMachine {
 	return &sequenceMachine{prefix: KeyPrefix(groupID)}
 }
 
-func readHistory(t testing.TB, host *Host, groupID uint32) (history []string) {
+func readHistory(t testing.TB, host *Host, groupID protocol.GroupID) (history []string) {
 	iterator, err := host.DB().NewIter(&pebble.IterOptions{LowerBound: makeRowKey(KeyPrefix(groupID), 1), UpperBound: getGroupSpan(groupID).End})
 	require.NoError(t, err)
 	for iterator.First(); iterator.Valid(); iterator.Next() {

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 
 // chunkHeader starts the body of a kindSnapshotChunk batch. Keys and values follow.
 type chunkHeader struct {
-	groupID                         uint32
+	groupID                         protocol.GroupID
 	replicaID, transferID, sequence uint64
 }
 
@@ -135,7 +136,7 @@ func appendRows(chunk []byte, iterator *pebble.Iterator) ([]byte, error) {
 	return chunk, iterator.Error()
 }
 
-func (h *Host) sendChunk(nodeID uint32, chunk []byte) error {
+func (h *Host) sendChunk(nodeID protocol.NodeID, chunk []byte) error {
 	ctx, cancel := context.WithTimeout(h.ctx, snapshotChunkTimeout)
 	defer cancel()
 	return h.options.Transport.SendSnapshotChunk(ctx, nodeID, chunk)

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const (
@@ -54,7 +55,7 @@ func (h *Host) GetSpace() Space { return *h.space.Load() }
 
 // HasSpaceQuorum reports whether a quorum of the group's voters is on hosts that are not known to be full.
 // Without one, the caller should propose nothing that makes the state grow. It never blocks.
-func (h *Host) HasSpaceQuorum(groupID uint32) bool {
+func (h *Host) HasSpaceQuorum(groupID protocol.GroupID) bool {
 	fullNodeIDs := h.fullNodeIDs.Load()
 	g := h.getGroup(groupID)
 	if (fullNodeIDs == nil) || (g == nil) {
@@ -82,7 +83,7 @@ func (l *eventLoop) publishFullNodes() {
 		l.host.fullNodeIDs.Store(nil)
 		return
 	}
-	fullNodeIDs := map[uint32]bool{l.host.nodeID.Load(): isFull}
+	fullNodeIDs := map[protocol.NodeID]bool{protocol.NodeID(l.host.nodeID.Load()): isFull}
 	for _, p := range l.peers {
 		fullNodeIDs[p.nodeID] = p.contact.isFull || !p.isLive
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // StateMachine is the replicated state of one group. Its methods are never
@@ -33,14 +35,14 @@ const (
 
 // KeyPrefix returns the prefix of every key that a group's state machine owns.
 // Its last byte is below 0xff, so incrementing that byte gives the upper bound.
-func KeyPrefix(groupID uint32) []byte { return makeGroupKey(groupID, keyTagStateMachine) }
+func KeyPrefix(groupID protocol.GroupID) []byte { return makeGroupKey(groupID, keyTagStateMachine) }
 
-func makeGroupKey(groupID uint32, tag byte) []byte {
-	return append(binary.BigEndian.AppendUint32(make([]byte, 0, 5), groupID), tag)
+func makeGroupKey(groupID protocol.GroupID, tag byte) []byte {
+	return append(binary.BigEndian.AppendUint32(make([]byte, 0, 5), uint32(groupID)), tag)
 }
 
 // ReadAppliedIndex returns the index of the last entry of a group that the state in reader reflects, or 0.
-func ReadAppliedIndex(reader pebble.Reader, groupID uint32) (uint64, error) {
+func ReadAppliedIndex(reader pebble.Reader, groupID protocol.GroupID) (uint64, error) {
 	encoded, closer, err := reader.Get(makeGroupKey(groupID, keyTagAppliedState))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return 0, nil

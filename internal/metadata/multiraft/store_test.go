@@ -21,7 +21,7 @@ import (
 
 func getCount(counter prometheus.Counter) float64 { return testutil.ToFloat64(counter) }
 
-func (c *testCluster) countSegments(nodeID uint32) int {
+func (c *testCluster) countSegments(nodeID protocol.NodeID) int {
 	names, err := c.nodes[nodeID-1].memory.List("data/raft/log")
 	require.NoError(c.t, err)
 	return len(names)

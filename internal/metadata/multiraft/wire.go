@@ -40,7 +40,7 @@ const (
 
 type batchHeader struct {
 	kind, flags                     byte
-	nodeID, toNodeID                uint32
+	nodeID, toNodeID                protocol.NodeID
 	storeID, incarnation, syncCount uint64
 }
 
@@ -49,13 +49,13 @@ func startBatch(buffer []byte) []byte { return append(buffer[:0], make([]byte, b
 
 // finishBatch writes the header. It reads the sync count last, so the count
 // covers the fsync behind every acknowledgement and vote in the batch.
-func (h *Host) finishBatch(batch []byte, toNodeID uint32, kind, flags byte) []byte {
+func (h *Host) finishBatch(batch []byte, toNodeID protocol.NodeID, kind, flags byte) []byte {
 	batch[0], batch[5], batch[6] = wireVersion, kind, flags
 	binary.LittleEndian.PutUint32(batch[7:], h.nodeID.Load())
 	binary.LittleEndian.PutUint64(batch[11:], h.storeID)
 	binary.LittleEndian.PutUint64(batch[19:], h.incarnation)
 	binary.LittleEndian.PutUint64(batch[27:], h.syncCount.Load())
-	binary.LittleEndian.PutUint32(batch[35:], toNodeID)
+	binary.LittleEndian.PutUint32(batch[35:], uint32(toNodeID))
 	binary.LittleEndian.PutUint32(batch[1:], codec.ComputeChecksum(0, batch[5:]))
 	return batch
 }
@@ -75,15 +75,17 @@ func parseBatch(batch []byte) (header batchHeader, body []byte, err error) {
 	}
 	return batchHeader{
 		kind: batch[5], flags: batch[6], nodeID: GetSenderID(batch), storeID: binary.LittleEndian.Uint64(batch[11:]),
-		incarnation: binary.LittleEndian.Uint64(batch[19:]), syncCount: binary.LittleEndian.Uint64(batch[27:]), toNodeID: binary.LittleEndian.Uint32(batch[35:]),
+		incarnation: binary.LittleEndian.Uint64(batch[19:]), syncCount: binary.LittleEndian.Uint64(batch[27:]), toNodeID: protocol.NodeID(binary.LittleEndian.Uint32(batch[35:])),
 	}, batch[batchHeaderBytes:], nil
 }
 
 // GetSenderID returns the node ID of the sender of a batch that Host.Receive has accepted.
-func GetSenderID(batch []byte) uint32 { return binary.LittleEndian.Uint32(batch[7:]) }
+func GetSenderID(batch []byte) protocol.NodeID {
+	return protocol.NodeID(binary.LittleEndian.Uint32(batch[7:]))
+}
 
 // appendMessage encodes message with commitIndex in place of its own.
-func appendMessage(batch []byte, groupID uint32, message *raftpb.Message, commitIndex uint64) []byte {
+func appendMessage(batch []byte, groupID protocol.GroupID, message *raftpb.Message, commitIndex uint64) []byte {
 	typeAndReject := uint64(message.GetType()) << 1
 	if message.GetReject() {
 		typeAndReject |= 1
@@ -103,20 +105,20 @@ type incomingMessage struct {
 	message                                            raftpb.Message
 	to, from, term, logTerm, index, commit, rejectHint uint64
 	incarnation                                        uint64 // of the sender
-	groupID                                            uint32
+	groupID                                            protocol.GroupID
 	messageType                                        raftpb.MessageType
 	isRejection                                        bool
 }
 
 // decodeMessages decodes the body of a kindMessages batch. The result aliases body.
-func decodeMessages(body []byte, fromNodeID, toNodeID uint32) ([]*incomingMessage, error) {
+func decodeMessages(body []byte, fromNodeID, toNodeID protocol.NodeID) ([]*incomingMessage, error) {
 	decoder := &codec.Decoder{Remaining: body}
 	var messages []*incomingMessage
 	for decoder.HasMore() {
 		m := &incomingMessage{groupID: decoder.ReadUint32()}
 		typeAndReject := decoder.ReadUint32()
 		m.messageType, m.isRejection = raftpb.MessageType(typeAndReject>>1), typeAndReject&1 != 0
-		m.to, m.from = protocol.NewReplicaID(toNodeID, decoder.ReadUint32()), protocol.NewReplicaID(fromNodeID, decoder.ReadUint32())
+		m.to, m.from = protocol.NewReplicaID(toNodeID, uint32(decoder.ReadUint32())), protocol.NewReplicaID(fromNodeID, uint32(decoder.ReadUint32()))
 		m.term, m.logTerm, m.index, m.commit, m.rejectHint = decoder.ReadUint(), decoder.ReadUint(), decoder.ReadUint(), decoder.ReadUint(), decoder.ReadUint()
 		m.message = raftpb.Message{
 			Type: &m.messageType, To: &m.to, From: &m.from, Term: &m.term, LogTerm: &m.logTerm, Index: &m.index, Commit: &m.commit,

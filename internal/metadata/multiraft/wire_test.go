@@ -81,4 +81,4 @@ func FuzzSnapshotChunk(f *testing.F) {
 
 type discardTransport struct{ Transport }
 
-func (discardTransport) Send(uint32, []byte) {}
+func (discardTransport) Send(protocol.NodeID, []byte) {}

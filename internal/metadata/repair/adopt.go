@@ -114,7 +114,7 @@ func (a *adoption) copyCandidate(candidate movedFragment) error {
 		return fmt.Errorf("no disk obeys the placement rule for fragment %s", candidate.id)
 	}
 	plan := &protocol.ReplaceFragments{
-		Expected: a.stripe, FragmentIndexes: []uint32{uint32(candidate.id.Index())}, DiskIds: []uint32{diskID},
+		Expected: a.stripe, FragmentIndexes: []uint32{uint32(candidate.id.Index())}, DiskIds: []protocol.DiskID{diskID},
 	}
 	m := &move{leader: a.leader, plan: plan, source: a.buildSourceStripe(candidate), purpose: purposeAdoption}
 	m.acquireTarget()

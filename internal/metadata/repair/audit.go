@@ -36,7 +36,7 @@ type reopening struct {
 
 // runPromptAudits audits the disks that have been reopened since the shard last recorded their audit.
 func (l *leader) runPromptAudits() {
-	reopenings := map[uint32]*reopening{}
+	reopenings := map[protocol.DiskID]*reopening{}
 	// The delay keeps an audit away from the backlog after an election, and merges disks that open together.
 	for async.Sleep(l.ctx, l.topology.Load().getRetryInterval()) == nil {
 		reopenings = l.findReopenings(reopenings)
@@ -51,11 +51,11 @@ func (l *leader) runPromptAudits() {
 }
 
 // findReopenings returns the unrecorded reopenings by disk ID, with the progress of those in previous.
-func (l *leader) findReopenings(previous map[uint32]*reopening) map[uint32]*reopening {
+func (l *leader) findReopenings(previous map[protocol.DiskID]*reopening) map[protocol.DiskID]*reopening {
 	topology := l.topology.Load()
 	settings := topology.view.Settings()
 	audits := l.machine.GetStats().DiskAudits
-	reopenings := map[uint32]*reopening{}
+	reopenings := map[protocol.DiskID]*reopening{}
 	for _, disk := range topology.view.Disks() {
 		isRemoved := topology.health[disk.Id].state == protocol.State_STATE_REMOVED
 		// No stripe predates the first opening. A recovery of the map can lower the count.
@@ -78,7 +78,7 @@ func (l *leader) findReopenings(previous map[uint32]*reopening) map[uint32]*reop
 }
 
 // auditReopenings audits the reachable disks that are due, and records those that need no further audit.
-func (l *leader) auditReopenings(reopenings map[uint32]*reopening) error {
+func (l *leader) auditReopenings(reopenings map[protocol.DiskID]*reopening) error {
 	startTime := time.Now()
 	disks := diskSet{}
 	firstUnixMs := int64(protocol.MaxIssueUnixMs)

@@ -172,7 +172,7 @@ func TestServerWithoutHardDisksMovesFragmentsToOtherServers(t *testing.T) {
 		servers.isFull[placement.Flash].Store(true)
 		time.Sleep(3 * time.Minute)
 		for index := range objectCount {
-			var diskIDs []uint32
+			var diskIDs []protocol.DiskID
 			for _, disk := range f.listDisks(fmt.Sprint("object-", index)) {
 				require.Equal(t, placement.HardDisk, disk.Class)
 				diskIDs = append(diskIDs, disk.Id)

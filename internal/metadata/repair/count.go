@@ -25,7 +25,7 @@ type stripeSummary struct {
 	referencedDisks diskSet
 	suspectDisks    diskSet
 	// fragmentCounts counts the fragments of the scanned stripes by disk ID, without the replaced copies.
-	fragmentCounts map[uint32]uint64
+	fragmentCounts map[protocol.DiskID]uint64
 	// hasUnansweredDisk means that a suspect disk did not say which fragments it has.
 	hasUnansweredDisk bool
 	hasExcessFragment bool
@@ -77,7 +77,7 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 	}
 	// A disk that no stripe references may hold moved fragments that are yet to be adopted.
 	isAdopting := l.hasUnconfirmedRecovery() && (summary.degradedCount > 0 || summary.hasUnansweredDisk)
-	drainedDiskIDs := slices.DeleteFunc(slices.Clone(drainingDiskIDs), func(diskID uint32) bool {
+	drainedDiskIDs := slices.DeleteFunc(slices.Clone(drainingDiskIDs), func(diskID protocol.DiskID) bool {
 		return isAdopting || summary.referencedDisks[diskID]
 	})
 	l.updateReport(func(report *protocol.RepairReport) {
@@ -85,9 +85,9 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 		report.DegradedStripeCount = summary.degradedCount
 		report.UnreadableStripeCount = summary.unreadableCount
 		report.DrainedDiskIds = drainedDiskIDs
-		report.UnmovedFragmentCounts = map[uint32]uint64{}
+		report.UnmovedCountsByDiskId = map[protocol.DiskID]uint64{}
 		for _, diskID := range drainingDiskIDs {
-			report.UnmovedFragmentCounts[diskID] = summary.fragmentCounts[diskID]
+			report.UnmovedCountsByDiskId[diskID] = summary.fragmentCounts[diskID]
 		}
 		report.CountEpoch = topology.view.Epoch()
 		report.IsCountIncomplete = l.isCountStale || summary.hasUnansweredDisk
@@ -109,7 +109,7 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 
 // fenceDisks records the map's draining and removed disks and its cancelled drains in the shard, and returns
 // the draining ones. No commit can name them afterwards, so a later scan misses none of their fragments.
-func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDiskIDs []uint32, _ error) {
+func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDiskIDs []protocol.DiskID, _ error) {
 	fence := &protocol.FenceDisks{}
 	// Only a removal in fencedDisks is final. An unapplied entry of an earlier count may set or lift any other fence.
 	fencedDisks := l.machine.GetStats().FencedDisks
@@ -136,7 +136,7 @@ func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDi
 // summarizeStripes also clears the suspicion of each disk that has all its fragments.
 func (l *leader) summarizeStripes(ctx context.Context, topology *topology) (*stripeSummary, error) {
 	summary := &stripeSummary{priorities: map[int]bool{}, referencedDisks: diskSet{}, suspectDisks: diskSet{}}
-	summary.fragmentCounts = map[uint32]uint64{}
+	summary.fragmentCounts = map[protocol.DiskID]uint64{}
 	scope := checkScope{disks: l.takeReachableSuspects()}
 	selection := stripeSelection{disks: topology.selectAffectedDisks(scope.disks)}
 	if len(selection.disks) == 0 {
@@ -205,7 +205,7 @@ func (s *stripeSummary) addEstimate(estimate healthEstimate, references []shard.
 }
 
 func (s *stripeSummary) addStripe(health stripeHealth, record shard.StripeRecord) {
-	for _, diskIDs := range [][]uint32{record.Stripe.DiskIds, record.RetiredDiskIDs} {
+	for _, diskIDs := range [][]protocol.DiskID{record.Stripe.DiskIds, record.RetiredDiskIDs} {
 		for _, diskID := range diskIDs {
 			s.referencedDisks[diskID] = true
 		}

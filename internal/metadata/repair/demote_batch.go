@@ -28,7 +28,7 @@ type demotionBatch struct {
 	service   *Service
 	demotions []*demotion
 	// requests is indexed by the ID of the source disk.
-	requests map[uint32][]*copyRequest
+	requests map[protocol.DiskID][]*copyRequest
 }
 
 // demotion is the move of one stripe. Its plan lists the fragments that have been staged.
@@ -85,11 +85,13 @@ func (b *demotionBatch) addStripe(l *leader, stripe *protocol.Stripe) (planned f
 
 // findRequest returns a request with room for a fragment of the stripe on diskIDs, or nil if it has no valid target.
 // It prefers the source's own server, which needs no network and leaves the failure domains as they are.
-func (b *demotionBatch) findRequest(l *leader, diskIDs []uint32, copied *protocol.FragmentCopy) *copyRequest {
+func (b *demotionBatch) findRequest(l *leader, diskIDs []protocol.DiskID, copied *protocol.FragmentCopy) *copyRequest {
 	topology := l.topology.Load()
 	fragmentIndex := int(copied.FragmentIndex)
 	source := topology.view.Disk(diskIDs[fragmentIndex])
-	isExcluded := func(targetID uint32) bool { return !topology.isDemotionTarget(diskIDs, fragmentIndex, targetID) }
+	isExcluded := func(targetID protocol.DiskID) bool {
+		return !topology.isDemotionTarget(diskIDs, fragmentIndex, targetID)
+	}
 	for _, request := range b.requests[source.Id] {
 		hasRoom := request.totalBytes+copied.ComputeCostBytes() <= protocol.MaxCopyBytes
 		if hasRoom && !isExcluded(request.message.DiskId) {
@@ -105,13 +107,13 @@ func (b *demotionBatch) findRequest(l *leader, diskIDs []uint32, copied *protoco
 	}
 	request := &copyRequest{message: protocol.CopyFragmentsRequest{DiskId: targetID}}
 	if b.requests == nil {
-		b.requests = map[uint32][]*copyRequest{}
+		b.requests = map[protocol.DiskID][]*copyRequest{}
 	}
 	b.requests[source.Id] = append(b.requests[source.Id], request)
 	return request
 }
 
-func (t *topology) isDemotionTarget(diskIDs []uint32, fragmentIndex int, targetID uint32) bool {
+func (t *topology) isDemotionTarget(diskIDs []protocol.DiskID, fragmentIndex int, targetID protocol.DiskID) bool {
 	return placement.HasRoomInClass(t.view.Disk(targetID), placement.HardDisk) &&
 		!t.exceedsProvisionalLimit(diskIDs, fragmentIndex, targetID) &&
 		t.picker.KeepsSpread(diskIDs, fragmentIndex, targetID)

@@ -81,7 +81,7 @@ func (l *leader) compactIndex() error {
 }
 
 // compactDisks compacts the sparse rows of the disks in [firstDiskID, endDiskID).
-func (l *leader) compactDisks(firstDiskID, endDiskID uint32) error {
+func (l *leader) compactDisks(firstDiskID, endDiskID protocol.DiskID) error {
 	compact := &protocol.CompactIndex{DiskId: firstDiskID}
 	for (compact != nil) && (compact.DiskId < endDiskID) {
 		startTime := time.Now()

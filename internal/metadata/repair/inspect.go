@@ -60,7 +60,7 @@ type checkScope struct {
 	verifyData bool
 }
 
-func (s checkScope) hasDisk(diskID uint32) bool { return s.disks == nil || s.disks[diskID] }
+func (s checkScope) hasDisk(diskID protocol.DiskID) bool { return s.disks == nil || s.disks[diskID] }
 
 // inspectStripes returns one inspection per stripe. A fragment may have been
 // deleted rightly since its stripe was read, so each finding is compared with
@@ -126,7 +126,7 @@ func (t *topology) findOfflineSources(stripe *protocol.Stripe, scope checkScope)
 }
 
 func (r replica) checkFragments(ctx context.Context, stripes []*protocol.Stripe, scope checkScope) []inspection {
-	inspections, referencesByDisk := make([]inspection, len(stripes)), map[uint32][]fragmentReference{}
+	inspections, referencesByDisk := make([]inspection, len(stripes)), map[protocol.DiskID][]fragmentReference{}
 	for index, stripe := range stripes {
 		inspections[index].stripe = stripe
 		offlineSources := r.topology.Load().findOfflineSources(stripe, scope)
@@ -175,7 +175,7 @@ func (r replica) checkFragments(ctx context.Context, stripes []*protocol.Stripe,
 }
 
 // fetchChecksums returns nil if the disk does not answer.
-func (r replica) fetchChecksums(ctx context.Context, diskID uint32, references []fragmentReference, verifyData bool) []uint64 {
+func (r replica) fetchChecksums(ctx context.Context, diskID protocol.DiskID, references []fragmentReference, verifyData bool) []uint64 {
 	request, response := &protocol.CheckFragmentsRequest{DiskId: diskID, VerifyData: verifyData}, &protocol.CheckFragmentsResponse{}
 	for _, reference := range references {
 		fragmentID := reference.inspection.stripe.FragmentID(reference.fragmentIndex)

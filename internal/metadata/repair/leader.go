@@ -10,7 +10,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-type diskSet map[uint32]bool
+type diskSet map[protocol.DiskID]bool
 
 // leader is the background work of one term. Its state is bounded by the number of disks.
 // The next leader finds it again in the index by disk and in the shard's recorded audits.

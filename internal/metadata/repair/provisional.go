@@ -11,7 +11,7 @@ import (
 // a missing mount, and an operator may remount many of those at once. So they get at most m fragments of a stripe.
 
 func findProvisionalDisks(view *clustermap.View) diskSet {
-	replacedPaths := map[uint32][]string{}
+	replacedPaths := map[protocol.NodeID][]string{}
 	for _, disk := range view.Disks() {
 		if disk.IsReplaced && disk.State != protocol.State_STATE_REMOVED {
 			replacedPaths[disk.NodeId] = append(replacedPaths[disk.NodeId], disk.Path)
@@ -27,7 +27,7 @@ func findProvisionalDisks(view *clustermap.View) diskSet {
 }
 
 // exceedsProvisionalLimit reports whether moving a fragment to targetID puts more than m on provisional disks.
-func (t *topology) exceedsProvisionalLimit(diskIDs []uint32, fragmentIndex int, targetID uint32) bool {
+func (t *topology) exceedsProvisionalLimit(diskIDs []protocol.DiskID, fragmentIndex int, targetID protocol.DiskID) bool {
 	if !t.provisionalDisks[targetID] {
 		return false
 	}
@@ -41,9 +41,9 @@ func (t *topology) exceedsProvisionalLimit(diskIDs []uint32, fragmentIndex int, 
 }
 
 // pickRepairTarget exceeds the limit on provisional disks only if the fragment could otherwise not be rebuilt.
-func (l *leader) pickRepairTarget(diskIDs []uint32, fragmentIndex int) (diskID uint32, isFound bool) {
+func (l *leader) pickRepairTarget(diskIDs []protocol.DiskID, fragmentIndex int) (diskID protocol.DiskID, isFound bool) {
 	topology := l.topology.Load()
-	diskID, isFound = l.pickTarget(diskIDs, fragmentIndex, func(targetID uint32) bool {
+	diskID, isFound = l.pickTarget(diskIDs, fragmentIndex, func(targetID protocol.DiskID) bool {
 		return topology.exceedsProvisionalLimit(diskIDs, fragmentIndex, targetID)
 	})
 	if isFound || len(topology.provisionalDisks) == 0 {

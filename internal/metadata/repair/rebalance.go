@@ -69,7 +69,7 @@ func (s *Service) runRebalancer() {
 		previousView := cycleView
 		cycleView = s.topology.Load().view
 		s.visitLeaders(purposeRebalance, func(l *leader) error {
-			var tiers []map[uint32]float64
+			var tiers []map[protocol.DiskID]float64
 			tiers, unbalancedDisks = l.topology.Load().findImbalance(unbalancedDisks, previousView)
 			if len(tiers) == 0 {
 				return nil
@@ -84,7 +84,7 @@ func (s *Service) runRebalancer() {
 type rebalancePass struct {
 	*leader
 	limiter *rate.Limiter
-	tiers   []map[uint32]float64
+	tiers   []map[protocol.DiskID]float64
 	// unbalancedDisks has the source or the target of every move.
 	unbalancedDisks diskSet
 }
@@ -99,7 +99,7 @@ type rebalancePass struct {
 // Newer stripes are not moved, and at the start of a load any disk may be listed as empty.
 func (t *topology) findImbalance(
 	previousDisks diskSet, previousView *clustermap.View,
-) (tiers []map[uint32]float64, unbalancedDisks diskSet) {
+) (tiers []map[protocol.DiskID]float64, unbalancedDisks diskSet) {
 	if clustermap.IsRebalancingPaused(t.view.Settings(), t.view.Nodes()) {
 		return nil, previousDisks
 	}
@@ -148,7 +148,7 @@ func computeAgedRatio(disks []*protocol.Disk, previousView *clustermap.View) flo
 }
 
 // computeDeviations returns each disk's utilization relative to the mean of disks, minus 1.
-func computeDeviations(disks []*protocol.Disk) (deviations map[uint32]float64, meanUtilization float64) {
+func computeDeviations(disks []*protocol.Disk) (deviations map[protocol.DiskID]float64, meanUtilization float64) {
 	var storedBytes, capacityBytes float64
 	for _, disk := range disks {
 		storedBytes += float64(disk.StoredBytes)
@@ -158,7 +158,7 @@ func computeDeviations(disks []*protocol.Disk) (deviations map[uint32]float64, m
 		return nil, 0
 	}
 	meanUtilization = storedBytes / capacityBytes
-	deviations = map[uint32]float64{}
+	deviations = map[protocol.DiskID]float64{}
 	for _, disk := range disks {
 		deviations[disk.Id] = float64(disk.StoredBytes)/float64(disk.CapacityBytes)/meanUtilization - 1
 	}
@@ -167,8 +167,8 @@ func computeDeviations(disks []*protocol.Disk) (deviations map[uint32]float64, m
 
 // computeExcessBytes returns by how much the shard's bytes on each disk exceed the
 // disk's share by capacity. It omits a disk if the map has it on the other side of the mean.
-func (l *leader) computeExcessBytes(topology *topology, deviations map[uint32]float64) (map[uint32]float64, error) {
-	excessBytes := map[uint32]float64{}
+func (l *leader) computeExcessBytes(topology *topology, deviations map[protocol.DiskID]float64) (map[protocol.DiskID]float64, error) {
+	excessBytes := map[protocol.DiskID]float64{}
 	_, err := l.scanStripes(l.ctx, func(records []shard.StripeRecord) error {
 		for _, record := range records {
 			for _, diskID := range record.Stripe.DiskIds {
@@ -228,7 +228,7 @@ func (p *rebalancePass) rebalanceShard(ctx context.Context) error {
 }
 
 // rebalanceTier moves fragments between the disks of deviations only.
-func (p *rebalancePass) rebalanceTier(ctx context.Context, deviations map[uint32]float64) error {
+func (p *rebalancePass) rebalanceTier(ctx context.Context, deviations map[protocol.DiskID]float64) error {
 	topology := p.topology.Load()
 	excessBytes, err := p.computeExcessBytes(topology, deviations)
 	if err != nil {
@@ -283,7 +283,7 @@ func (p *rebalancePass) rebalanceTier(ctx context.Context, deviations map[uint32
 
 // planMove moves the stripe's fragment on the fullest disk, if that brings both
 // disks closer to their shares, and updates excessBytes. Otherwise it returns nil.
-func (p *rebalancePass) planMove(stripe *protocol.Stripe, excessBytes map[uint32]float64) *protocol.ReplaceFragments {
+func (p *rebalancePass) planMove(stripe *protocol.Stripe, excessBytes map[protocol.DiskID]float64) *protocol.ReplaceFragments {
 	size, sourceIndex := float64(stripe.FragmentSize()), 0
 	for fragmentIndex, diskID := range stripe.DiskIds {
 		if excessBytes[diskID] > excessBytes[stripe.DiskIds[sourceIndex]] {
@@ -295,7 +295,7 @@ func (p *rebalancePass) planMove(stripe *protocol.Stripe, excessBytes map[uint32
 		return nil
 	}
 	topology := p.topology.Load()
-	targetID, isFound := p.pickTarget(stripe.DiskIds, sourceIndex, func(diskID uint32) bool {
+	targetID, isFound := p.pickTarget(stripe.DiskIds, sourceIndex, func(diskID protocol.DiskID) bool {
 		isUseful := (p.unbalancedDisks[sourceID] || p.unbalancedDisks[diskID]) && (-excessBytes[diskID] > size/2)
 		return !isUseful || topology.exceedsProvisionalLimit(stripe.DiskIds, sourceIndex, diskID)
 	})
@@ -304,5 +304,5 @@ func (p *rebalancePass) planMove(stripe *protocol.Stripe, excessBytes map[uint32
 	}
 	excessBytes[sourceID] -= size
 	excessBytes[targetID] += size
-	return &protocol.ReplaceFragments{Expected: stripe, FragmentIndexes: []uint32{uint32(sourceIndex)}, DiskIds: []uint32{targetID}}
+	return &protocol.ReplaceFragments{Expected: stripe, FragmentIndexes: []uint32{uint32(sourceIndex)}, DiskIds: []protocol.DiskID{targetID}}
 }

@@ -66,8 +66,8 @@ func (t *topology) evaluateStripe(inspected inspection) stripeHealth {
 }
 
 // findExcessFragments returns the fragments without which the stripe obeys the placement rule.
-func (t *topology) findExcessFragments(diskIDs []uint32) (excess fragmentSet) {
-	var keptDiskIDs []uint32
+func (t *topology) findExcessFragments(diskIDs []protocol.DiskID) (excess fragmentSet) {
+	var keptDiskIDs []protocol.DiskID
 	for fragmentIndex, diskID := range diskIDs {
 		keptDiskIDs = append(keptDiskIDs, diskID)
 		violation := placement.ValidateStripe(t.view, keptDiskIDs)
@@ -89,7 +89,7 @@ func (h stripeHealth) computePriority() int {
 }
 
 // pickTarget is pickTargetInClass for the class of the fragment's present disk.
-func (l *leader) pickTarget(diskIDs []uint32, fragmentIndex int, isExcluded func(diskID uint32) bool) (uint32, bool) {
+func (l *leader) pickTarget(diskIDs []protocol.DiskID, fragmentIndex int, isExcluded func(diskID protocol.DiskID) bool) (protocol.DiskID, bool) {
 	class := l.topology.Load().view.Disk(diskIDs[fragmentIndex]).GetClass()
 	return l.pickTargetInClass(class, diskIDs, fragmentIndex, isExcluded)
 }
@@ -98,13 +98,13 @@ func (l *leader) pickTarget(diskIDs []uint32, fragmentIndex int, isExcluded func
 // It prefers a server with few rebuilds in flight: the valid targets are skewed toward
 // the lost disk's machine and rack, and their queue would hold every slot.
 func (l *leader) pickTargetInClass(
-	preferredClass protocol.DiskClass, diskIDs []uint32, fragmentIndex int, isExcluded func(diskID uint32) bool,
-) (diskID uint32, isFound bool) {
+	preferredClass protocol.DiskClass, diskIDs []protocol.DiskID, fragmentIndex int, isExcluded func(diskID protocol.DiskID) bool,
+) (diskID protocol.DiskID, isFound bool) {
 	topology, pool := l.topology.Load(), l.options.Router.Pool()
 	otherDiskIDs := slices.Concat(diskIDs[:fragmentIndex], diskIDs[fragmentIndex+1:])
 	bestCount := math.MaxInt
 	for range targetChoiceCount {
-		targets, err := topology.picker.PreferClass(preferredClass).Pick(1, otherDiskIDs, func(candidateID uint32) bool {
+		targets, err := topology.picker.PreferClass(preferredClass).Pick(1, otherDiskIDs, func(candidateID protocol.DiskID) bool {
 			return (isExcluded != nil && isExcluded(candidateID)) || !pool.IsResponsive(topology.getAddress(candidateID))
 		})
 		if err != nil {
@@ -265,7 +265,7 @@ func (s *Service) countMove(plan *protocol.ReplaceFragments, purpose string) {
 // the placement rule among themselves.
 func (t *topology) checkTargets(plan *protocol.ReplaceFragments) error {
 	diskIDs := shard.RelocateFragments(plan.Expected, plan).DiskIds
-	keptDiskIDs := slices.DeleteFunc(diskIDs, func(diskID uint32) bool { return slices.Contains(plan.DiskIds, diskID) })
+	keptDiskIDs := slices.DeleteFunc(diskIDs, func(diskID protocol.DiskID) bool { return slices.Contains(plan.DiskIds, diskID) })
 	excess := t.findExcessFragments(slices.Concat(keptDiskIDs, plan.DiskIds))
 	if excess>>len(keptDiskIDs) != 0 {
 		return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED,

@@ -22,12 +22,12 @@ const (
 // replica is a local shard during one term of its leadership.
 type replica struct {
 	*Service
-	shardID uint32
+	shardID protocol.ShardID
 	term    uint64
 	machine *shard.Shard
 }
 
-func (s *Service) findLedReplica(shardID uint32) (replica, error) {
+func (s *Service) findLedReplica(shardID protocol.ShardID) (replica, error) {
 	status, _ := s.options.Host.GetStatus(shardID)
 	machine := s.options.GetShard(shardID)
 	if !status.IsLeader || machine == nil {

@@ -11,7 +11,7 @@ const maxQueuedReports = 1024
 
 type fragmentReport struct {
 	leader     *leader
-	diskID     uint32
+	diskID     protocol.DiskID
 	fragmentID protocol.FragmentID
 }
 
@@ -50,7 +50,7 @@ func (s *Service) queueReports(keyID string, request *protocol.ReportFragmentsRe
 	return nil
 }
 
-func (l *leader) queueReport(diskID uint32, fragmentID protocol.FragmentID) error {
+func (l *leader) queueReport(diskID protocol.DiskID, fragmentID protocol.FragmentID) error {
 	select {
 	case l.reports <- fragmentReport{leader: l, diskID: diskID, fragmentID: fragmentID}:
 		return nil

@@ -25,7 +25,7 @@ var (
 )
 
 // putMirroredObject commits data as a 1+1 stripe on two disks.
-func (f *fixture) putMirroredObject(key string, data []byte, diskIDs ...uint32) {
+func (f *fixture) putMirroredObject(key string, data []byte, diskIDs ...protocol.DiskID) {
 	view := f.router.View()
 	bucketID := view.BucketByName(bucket).Id
 	attemptID := protocol.NewAttemptID(bucketID, protocol.HashKey(bucketID, key), time.Now())
@@ -75,7 +75,7 @@ func TestRepairUsesEveryServersRate(t *testing.T) {
 		data := testutil.GenerateBytes(*scalingFragmentBytes)
 		survivorCount := *scalingServerCount - 1
 		for index := range *scalingFragmentCount {
-			f.putMirroredObject(fmt.Sprint("mirrored-", index), data, 1, uint32(2+index%survivorCount))
+			f.putMirroredObject(fmt.Sprint("mirrored-", index), data, 1, protocol.DiskID(2+index%survivorCount))
 		}
 		f.Network.SetDefaultDelay(time.Millisecond)
 		name := view.NodeByDisk(1).Name

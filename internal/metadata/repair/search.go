@@ -30,7 +30,7 @@ const (
 type movedFragment struct {
 	// missingID is the ID that the stripe references.
 	missingID, id protocol.FragmentID
-	diskID        uint32
+	diskID        protocol.DiskID
 }
 
 // search is one batch of unavailable fragments.
@@ -136,7 +136,7 @@ func (s *search) findAndAdopt(ctx context.Context) (stripeCount int, err error) 
 	return stripeCount, errors.Join(listingError, err)
 }
 
-func (s *search) searchDisk(ctx context.Context, diskID uint32) error {
+func (s *search) searchDisk(ctx context.Context, diskID protocol.DiskID) error {
 	topology := s.topology.Load()
 	var firstID protocol.FragmentID
 	if !topology.view.Disk(diskID).GetIsReturned() {
@@ -162,7 +162,7 @@ func (s *search) searchDisk(ctx context.Context, diskID uint32) error {
 	return nil
 }
 
-func (s *search) matchPage(diskID uint32, page *protocol.ListFragmentsResponse) error {
+func (s *search) matchPage(diskID protocol.DiskID, page *protocol.ListFragmentsResponse) error {
 	ids, err := protocol.ParseFragmentIDs(page.FragmentIds)
 	if err != nil || len(ids) != len(page.Checksums) {
 		return fmt.Errorf("page has %d bytes of IDs for %d checksums", len(page.FragmentIds), len(page.Checksums))

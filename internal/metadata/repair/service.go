@@ -34,7 +34,7 @@ type Options struct {
 	Server *rpc.Server
 	Host   *multiraft.Host
 	// GetShard returns the state machine of a local replica, or nil.
-	GetShard   func(shardID uint32) *shard.Shard
+	GetShard   func(shardID protocol.ShardID) *shard.Shard
 	WallClock  func() time.Time
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -63,7 +63,7 @@ type Service struct {
 
 	// mutex guards leaders, and orders additions to workers before the cancellation of ctx.
 	mutex   sync.Mutex
-	leaders map[uint32]*leader
+	leaders map[protocol.ShardID]*leader
 	// workers counts the goroutines that use the database.
 	workers sync.WaitGroup
 }
@@ -78,7 +78,7 @@ func Start(options Options) *Service {
 		rebuildSlots:       semaphore.NewWeighted(rebuildCapacity),
 		promptAuditLimiter: rate.NewLimiter(promptAuditFragmentsPerSecond, maxPageFragments),
 		indexLimiter:       rate.NewLimiter(maxIndexCommandsPerSecond, 1),
-		leaders:            map[uint32]*leader{},
+		leaders:            map[protocol.ShardID]*leader{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.topology.Store(newTopology(options.Router.View()))
@@ -143,9 +143,9 @@ func (s *Service) serveRequest(
 	return response, err
 }
 
-func (s *Service) validateShardID(shardID uint32) error {
+func (s *Service) validateShardID(shardID protocol.ShardID) error {
 	shardCount := s.topology.Load().view.Settings().ShardCount
-	if shardID >= shardCount {
+	if uint32(shardID) >= shardCount {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 			"shard ID %d is not below shard_count %d", shardID, shardCount)
 	}
@@ -153,7 +153,7 @@ func (s *Service) validateShardID(shardID uint32) error {
 }
 
 // GetReport returns the repair state of a shard, which is incomplete unless this server leads it.
-func (s *Service) GetReport(shardID uint32) *protocol.RepairReport {
+func (s *Service) GetReport(shardID protocol.ShardID) *protocol.RepairReport {
 	l := s.getLeader(shardID)
 	if l == nil {
 		return &protocol.RepairReport{IsCountIncomplete: true}
@@ -164,7 +164,7 @@ func (s *Service) GetReport(shardID uint32) *protocol.RepairReport {
 	return l.report.CloneVT()
 }
 
-func (s *Service) getLeader(shardID uint32) *leader {
+func (s *Service) getLeader(shardID protocol.ShardID) *leader {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.leaders[shardID]
@@ -226,7 +226,7 @@ func (s *Service) updateLeaders() {
 			delete(s.leaders, shardID)
 		}
 	}
-	for shardID := range s.topology.Load().view.Settings().ShardCount {
+	for shardID := range protocol.ShardID(s.topology.Load().view.Settings().ShardCount) {
 		if s.leaders[shardID] != nil {
 			continue
 		}

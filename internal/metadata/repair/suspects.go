@@ -74,7 +74,7 @@ func (l *leader) recountRenewedSuspectsLocked(countedDisks diskSet) {
 }
 
 // listClearedDisks returns the disks that are suspect only in the log. No count may be scanning.
-func (l *leader) listClearedDisks() (diskIDs []uint32) {
+func (l *leader) listClearedDisks() (diskIDs []protocol.DiskID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for diskID, audit := range l.machine.GetStats().DiskAudits {

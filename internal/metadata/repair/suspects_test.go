@@ -12,7 +12,7 @@ func TestDamageFoundDuringCountKeepsReportIncomplete(t *testing.T) {
 	const reachableID, unreachableID = 1, 2
 	l := &leader{suspectDisks: diskSet{reachableID: true, unreachableID: true}, report: &protocol.RepairReport{}}
 	l.Service = &Service{}
-	l.topology.Store(&topology{health: map[uint32]diskHealth{unreachableID: {isUnreachable: true}}})
+	l.topology.Store(&topology{health: map[protocol.DiskID]diskHealth{unreachableID: {isUnreachable: true}}})
 
 	l.takeReachableSuspects()
 	l.recountRenewedSuspectsLocked(diskSet{})

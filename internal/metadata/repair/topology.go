@@ -31,7 +31,7 @@ func (h diskHealth) mustEvacuate() bool { return h.state != protocol.State_STATE
 type topology struct {
 	view   *clustermap.View
 	picker *placement.Picker
-	health map[uint32]diskHealth
+	health map[protocol.DiskID]diskHealth
 	// hasUnhealthyDisk ignores removed disks, which no stripe references.
 	hasUnhealthyDisk bool
 	provisionalDisks diskSet
@@ -47,7 +47,7 @@ type topology struct {
 }
 
 func newTopology(view *clustermap.View) *topology {
-	t := &topology{view: view, picker: placement.NewPicker(view), health: map[uint32]diskHealth{}}
+	t := &topology{view: view, picker: placement.NewPicker(view), health: map[protocol.DiskID]diskHealth{}}
 	t.relabeledDisks = diskSet{}
 	for _, disk := range view.Disks() {
 		if view.Node(disk.NodeId).GetIsRelabeling() {
@@ -82,7 +82,7 @@ func newTopology(view *clustermap.View) *topology {
 	return t
 }
 
-func (t *topology) getAddress(diskID uint32) string {
+func (t *topology) getAddress(diskID protocol.DiskID) string {
 	return t.view.NodeByDisk(diskID).GetAddress()
 }
 

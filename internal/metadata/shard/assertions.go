@@ -47,7 +47,7 @@ func (c *checker) checkWrite(key rowKey, value []byte) {
 	case tableDeadAttempts:
 		c.assert(c.getAttempt(position) == nil, "accepted attempt %x is marked dead", position)
 	case tableDeletes:
-		c.checkDeletes(binary.BigEndian.Uint32(position), value)
+		c.checkDeletes(protocol.DiskID(binary.BigEndian.Uint32(position)), value)
 	default:
 	}
 }
@@ -61,7 +61,7 @@ func (c *checker) checkVersion(key rowKey, value []byte) {
 	number := next.Object.GetVersion()
 	isNew := (number == t.index) && (number > previousNumber)
 	c.assert(isNew || (number == previousNumber), "row %q goes from version %d to %d", key, previousNumber, number)
-	bucketID := binary.BigEndian.Uint32(c.trimTable(key))
+	bucketID := protocol.BucketID(binary.BigEndian.Uint32(c.trimTable(key)))
 	c.assert(!t.buckets[bucketID].GetIsSealed(), "row %q is written to sealed bucket %d", key, bucketID)
 }
 
@@ -74,7 +74,7 @@ func (c *checker) checkOutcome(key rowKey, value []byte) {
 	}
 }
 
-func (c *checker) checkDeletes(diskID uint32, fragmentIDs []byte) {
+func (c *checker) checkDeletes(diskID protocol.DiskID, fragmentIDs []byte) {
 	for id := range slices.Chunk(fragmentIDs, protocol.FragmentIDSize) {
 		verdict := c.computeVerdict(diskID, protocol.FragmentID(id), func() *row.State { return c.transaction.state })
 		c.assert(verdict == protocol.Verdict_VERDICT_DEAD,

@@ -66,7 +66,7 @@ func (t *transaction) isAttemptPending(attemptID []byte) bool {
 }
 
 // fenceAttempt returns nil if the entry may accept an attempt that was staged on diskIDs.
-func (t *transaction) fenceAttempt(attemptID []byte, diskIDs []uint32) *protocol.Error {
+func (t *transaction) fenceAttempt(attemptID []byte, diskIDs []protocol.DiskID) *protocol.Error {
 	if !t.isAttemptPending(attemptID) {
 		return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED, "attempt %x was aborted, has expired or was already used", attemptID)
 	}
@@ -150,7 +150,7 @@ func listRepairAttempts(attempt *row.Attempt) []protocol.AttemptID {
 }
 
 // isCopyRetained reports whether the stripe of attempt references a copy, or readers may still use it.
-func isCopyRetained(attempt *row.Attempt, diskID uint32, fragmentID protocol.FragmentID) bool {
+func isCopyRetained(attempt *row.Attempt, diskID protocol.DiskID, fragmentID protocol.FragmentID) bool {
 	stripe, fragmentIndex := attempt.GetStripe(), fragmentID.Index()
 	if fragmentIndex < len(stripe.GetDiskIds()) && stripe.DiskIds[fragmentIndex] == diskID && stripe.FragmentID(fragmentIndex) == fragmentID {
 		return true
@@ -161,7 +161,7 @@ func isCopyRetained(attempt *row.Attempt, diskID uint32, fragmentID protocol.Fra
 }
 
 // GetVerdicts returns the verdict on each of a disk's fragments, all of which belong to this shard.
-func (s *Shard) GetVerdicts(db *pebble.DB, diskID uint32, fragmentIDs []protocol.FragmentID) ([]protocol.Verdict, error) {
+func (s *Shard) GetVerdicts(db *pebble.DB, diskID protocol.DiskID, fragmentIDs []protocol.FragmentID) ([]protocol.Verdict, error) {
 	verdicts, cached := make([]protocol.Verdict, len(fragmentIDs)), s.newCacheReader()
 	for index := range fragmentIDs {
 		if isCopyRetained(cached.findOwner(fragmentIDs[index][:protocol.AttemptIDSize]), diskID, fragmentIDs[index]) {
@@ -185,7 +185,7 @@ func (s *Shard) GetVerdicts(db *pebble.DB, diskID uint32, fragmentIDs []protocol
 }
 
 func (r *reader) computeVerdict(
-	diskID uint32, fragmentID protocol.FragmentID, getState func() *row.State,
+	diskID protocol.DiskID, fragmentID protocol.FragmentID, getState func() *row.State,
 ) protocol.Verdict {
 	attemptID := fragmentID.AttemptID()
 	switch attempt := r.findOwner(attemptID[:]); {

@@ -17,11 +17,11 @@ type DiskAudit struct {
 }
 
 func (s *Shard) loadAudits(r *reader) {
-	s.stats.DiskAudits = map[uint32]DiskAudit{}
+	s.stats.DiskAudits = map[protocol.DiskID]DiskAudit{}
 	for key, value := range r.scanPrefix(r.makeKey(tableDiskAudits)) {
 		audit := &row.DiskAudit{}
 		r.decodeRow(key, value, audit)
-		diskID := binary.BigEndian.Uint32(r.trimTable(key))
+		diskID := protocol.DiskID(binary.BigEndian.Uint32(r.trimTable(key)))
 		s.stats.DiskAudits[diskID] = DiskAudit{OpenCount: audit.OpenCount, IsSuspect: audit.IsSuspect}
 	}
 }
@@ -41,23 +41,23 @@ func (t *transaction) applyRecordAudits(record *protocol.RecordAudits) {
 }
 
 // saveAudit requires an unpublished copy of stats.DiskAudits. It ignores a removed disk.
-func (t *transaction) saveAudit(diskID uint32, audit DiskAudit) {
+func (t *transaction) saveAudit(diskID protocol.DiskID, audit DiskAudit) {
 	if t.stats.FencedDisks[diskID] == protocol.State_STATE_REMOVED {
 		return
 	}
 	t.stats.DiskAudits[diskID] = audit
 	saved := &row.DiskAudit{OpenCount: audit.OpenCount, IsSuspect: audit.IsSuspect}
-	t.setRow(t.makeKey(tableDiskAudits).addUint32(diskID), saved)
+	t.setRow(t.makeKey(tableDiskAudits).addDiskID(diskID), saved)
 }
 
 // dropAudits writes nothing at Revision0, which has no audit rows.
-func (t *transaction) dropAudits(diskIDs []uint32) {
+func (t *transaction) dropAudits(diskIDs []protocol.DiskID) {
 	t.stats.DiskAudits = maps.Clone(t.stats.DiskAudits)
 	for _, diskID := range diskIDs {
 		_, exists := t.stats.DiskAudits[diskID]
 		if exists {
 			delete(t.stats.DiskAudits, diskID)
-			t.deleteRow(t.makeKey(tableDiskAudits).addUint32(diskID))
+			t.deleteRow(t.makeKey(tableDiskAudits).addDiskID(diskID))
 		}
 	}
 }

@@ -29,7 +29,7 @@ func (r *replica) encodePuts(count int) [][]byte {
 		put := r.newPut(fmt.Sprintf("runs/2027/sample-%08d.bai", zipf.Uint64()))
 		commit := put.GetCommit()
 		commit.Object.Checksum = r.newUUID()
-		commit.Stripe.DataFragmentCount, commit.Stripe.DiskIds = 4, []uint32{1, 2, 3, 4, 5, 6}
+		commit.Stripe.DataFragmentCount, commit.Stripe.DiskIds = 4, []protocol.DiskID{1, 2, 3, 4, 5, 6}
 		commit.Stripe.Checksums = []uint64{rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64()}
 		entries[index] = r.encodeCommand(put)
 	}

@@ -10,12 +10,12 @@ import (
 )
 
 func (s *Shard) loadBuckets(r *reader) {
-	s.buckets = map[uint32]*row.Bucket{}
-	s.stats.sealStates = map[uint32]sealState{}
-	s.stats.undecidedSeals = map[uint32]sealState{}
-	s.stats.policyEpochs = map[uint32]uint64{}
+	s.buckets = map[protocol.BucketID]*row.Bucket{}
+	s.stats.sealStates = map[protocol.BucketID]sealState{}
+	s.stats.undecidedSeals = map[protocol.BucketID]sealState{}
+	s.stats.policyEpochs = map[protocol.BucketID]uint64{}
 	for key, value := range r.scanPrefix(r.makeKey(tableBuckets)) {
-		bucketID, bucket := binary.BigEndian.Uint32(r.trimTable(key)), &row.Bucket{}
+		bucketID, bucket := protocol.BucketID(binary.BigEndian.Uint32(r.trimTable(key))), &row.Bucket{}
 		r.decodeRow(key, value, bucket)
 		s.buckets[bucketID] = bucket
 		s.stats.ObjectCount += bucket.ObjectCount
@@ -29,7 +29,7 @@ func (s *Shard) loadBuckets(r *reader) {
 
 // GetHighestBucketID returns the highest ID of a bucket that the shard has written to, or 0.
 // It must not run concurrently with Apply.
-func (s *Shard) GetHighestBucketID() (highestID uint32) {
+func (s *Shard) GetHighestBucketID() (highestID protocol.BucketID) {
 	for bucketID := range s.buckets {
 		highestID = max(highestID, bucketID)
 	}
@@ -37,14 +37,14 @@ func (s *Shard) GetHighestBucketID() (highestID uint32) {
 }
 
 // ReadUsage returns this shard's counters of each bucket with an ID from firstID to lastID that has a row.
-func (s *Shard) ReadUsage(db *pebble.DB, firstID, lastID uint32) (map[uint32]*protocol.BucketUsage, error) {
-	return runQuery(s, db, func(r *reader) (map[uint32]*protocol.BucketUsage, error) {
-		usages := map[uint32]*protocol.BucketUsage{}
-		end := r.makeKey(tableBuckets).addUint32(lastID).computeEnd()
-		for key, value := range r.scanRange(r.makeKey(tableBuckets).addUint32(firstID), end) {
+func (s *Shard) ReadUsage(db *pebble.DB, firstID, lastID protocol.BucketID) (map[protocol.BucketID]*protocol.BucketUsage, error) {
+	return runQuery(s, db, func(r *reader) (map[protocol.BucketID]*protocol.BucketUsage, error) {
+		usages := map[protocol.BucketID]*protocol.BucketUsage{}
+		end := r.makeKey(tableBuckets).addBucketID(lastID).computeEnd()
+		for key, value := range r.scanRange(r.makeKey(tableBuckets).addBucketID(firstID), end) {
 			bucket := &row.Bucket{}
 			r.decodeRow(key, value, bucket)
-			usages[binary.BigEndian.Uint32(r.trimTable(key))] = &protocol.BucketUsage{
+			usages[protocol.BucketID(binary.BigEndian.Uint32(r.trimTable(key)))] = &protocol.BucketUsage{
 				ObjectCount: bucket.ObjectCount, ObjectBytes: bucket.ObjectBytes,
 				RetainedCount: bucket.RetainedCount, RetainedBytes: bucket.RetainedBytes,
 				DeleteMarkerCount: bucket.DeleteMarkerCount,
@@ -55,14 +55,14 @@ func (s *Shard) ReadUsage(db *pebble.DB, firstID, lastID uint32) (map[uint32]*pr
 }
 
 // updateBucket applies change to a bucket's row.
-func (t *transaction) updateBucket(bucketID uint32, change func(*row.Bucket)) {
+func (t *transaction) updateBucket(bucketID protocol.BucketID, change func(*row.Bucket)) {
 	bucket := t.buckets[bucketID]
 	if bucket == nil {
 		bucket = &row.Bucket{}
 		t.buckets[bucketID] = bucket
 	}
 	change(bucket)
-	t.setRow(t.makeKey(tableBuckets).addUint32(bucketID), bucket)
+	t.setRow(t.makeKey(tableBuckets).addBucketID(bucketID), bucket)
 }
 
 // updateCounters accounts for the change from previous to next. Either may be nil.

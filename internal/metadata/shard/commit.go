@@ -15,7 +15,7 @@ func isProbe(commit *protocol.Commit) bool {
 }
 
 // getVersion returns the current version of a key, or nil.
-func (r *reader) getVersion(bucketID uint32, key string) *row.Version {
+func (r *reader) getVersion(bucketID protocol.BucketID, key string) *row.Version {
 	version := &row.Version{}
 	if !r.getRow(r.makeVersionKey(bucketID, key), version) {
 		return nil

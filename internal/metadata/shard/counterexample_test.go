@@ -83,12 +83,12 @@ func TestExtendReadReturnsPresentLocations(t *testing.T) {
 	r.requireSuccess(r.newReplace(stripe, 4))
 	r.advanceTime(pastLeaseMs)
 	moved := r.requireSuccess(newExtendRead("key", version)).Lookup.Stripes[0]
-	require.Equal(t, []uint32{4, 2, 3}, moved.DiskIds)
+	require.Equal(t, []protocol.DiskID{4, 2, 3}, moved.DiskIds)
 
 	r.putObject("key")
 	r.requireSuccess(r.newReplace(moved, 5))
 	moved = r.requireSuccess(newExtendRead("key", version)).Lookup.Stripes[0]
-	require.Equal(t, []uint32{5, 2, 3}, moved.DiskIds)
+	require.Equal(t, []protocol.DiskID{5, 2, 3}, moved.DiskIds)
 	r.requireVerdict(verdictKeep, moved)
 }
 

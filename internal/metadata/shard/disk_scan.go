@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // entriesPerScannedRow is the number of index entries that a page may decode for each attempt that it may read.
@@ -19,7 +20,7 @@ const maxMergedDiskCount = 512
 // DiskReference says that a stripe has a fragment, or a retired copy, on a disk.
 type DiskReference struct {
 	unixMs    int64
-	DiskID    uint32
+	DiskID    protocol.DiskID
 	IsRetired bool
 }
 
@@ -32,14 +33,14 @@ type StripeFilter func([]DiskReference) bool
 // them in the order of their original attempt IDs, so the oldest first. A cursor is the lowest attempt ID to return,
 // or a prefix of it. A page may be empty before the last. Below the watermark, it does not read other disks' stripes.
 func (s *Shard) ScanDiskStripes(
-	db *pebble.DB, diskIDs []uint32, cursor []byte, limit int,
+	db *pebble.DB, diskIDs []protocol.DiskID, cursor []byte, limit int,
 ) (records []StripeRecord, nextCursor []byte, err error) {
 	return s.ScanFilteredStripes(db, diskIDs, nil, cursor, limit)
 }
 
 // ScanFilteredStripes is ScanDiskStripes without the stripes that filter rejects. filter may be nil.
 func (s *Shard) ScanFilteredStripes(
-	db *pebble.DB, diskIDs []uint32, filter StripeFilter, cursor []byte, limit int,
+	db *pebble.DB, diskIDs []protocol.DiskID, filter StripeFilter, cursor []byte, limit int,
 ) (records []StripeRecord, nextCursor []byte, err error) {
 	return s.runDiskScan(db, &diskScan{diskIDs: diskIDs, filter: filter, rowLimit: limit}, cursor)
 }
@@ -47,7 +48,7 @@ func (s *Shard) ScanFilteredStripes(
 // ScanStagedStripes is ScanDiskStripes in the order of the attempts that staged the referenced fragments on diskIDs,
 // so it finds a recently moved fragment of an old stripe. It returns a stripe once for each such attempt.
 func (s *Shard) ScanStagedStripes(
-	db *pebble.DB, diskIDs []uint32, cursor []byte, limit int,
+	db *pebble.DB, diskIDs []protocol.DiskID, cursor []byte, limit int,
 ) (records []StripeRecord, nextCursor []byte, err error) {
 	return s.runDiskScan(db, &diskScan{diskIDs: diskIDs, isByStagingAttempt: true, rowLimit: limit}, cursor)
 }
@@ -70,7 +71,7 @@ func (s *Shard) runDiskScan(db *pebble.DB, scan *diskScan, cursor []byte) ([]Str
 type diskScan struct {
 	*reader
 	// diskIDs is sorted.
-	diskIDs []uint32
+	diskIDs []protocol.DiskID
 	filter  StripeFilter
 	// isByStagingAttempt selects the order of ScanStagedStripes.
 	isByStagingAttempt bool

@@ -20,19 +20,19 @@ type DeleteQueue struct {
 }
 
 func (s *Shard) loadDisks(r *reader) {
-	s.stats.FencedDisks, s.deleteQueues = map[uint32]protocol.State{}, map[uint32]DeleteQueue{}
+	s.stats.FencedDisks, s.deleteQueues = map[protocol.DiskID]protocol.State{}, map[protocol.DiskID]DeleteQueue{}
 	s.hasDeleteQueuesChanged = true
 	for key, value := range r.scanPrefix(r.makeKey(tableFencedDisks)) {
-		s.stats.FencedDisks[binary.BigEndian.Uint32(r.trimTable(key))] = protocol.State(value[0])
+		s.stats.FencedDisks[protocol.DiskID(binary.BigEndian.Uint32(r.trimTable(key)))] = protocol.State(value[0])
 	}
 	for key, value := range r.scanPrefix(r.makeKey(tableDeletes)) {
-		s.countDeletes(binary.BigEndian.Uint32(r.trimTable(key)), decodeSequence(key), value)
+		s.countDeletes(protocol.DiskID(binary.BigEndian.Uint32(r.trimTable(key))), decodeSequence(key), value)
 	}
 }
 
 func decodeSequence(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
-func (s *Shard) countDeletes(diskID uint32, sequence uint64, fragmentIDs []byte) {
+func (s *Shard) countDeletes(diskID protocol.DiskID, sequence uint64, fragmentIDs []byte) {
 	queue, exists := s.deleteQueues[diskID]
 	if !exists {
 		queue.FirstSequence = sequence
@@ -41,9 +41,9 @@ func (s *Shard) countDeletes(diskID uint32, sequence uint64, fragmentIDs []byte)
 	s.deleteQueues[diskID], s.hasDeleteQueuesChanged = queue, true
 }
 
-func (t *transaction) queueDelete(diskID uint32, fragmentID []byte) {
+func (t *transaction) queueDelete(diskID protocol.DiskID, fragmentID []byte) {
 	if t.deletes == nil {
-		t.deletes = map[uint32][]byte{}
+		t.deletes = map[protocol.DiskID][]byte{}
 	}
 	t.deletes[diskID] = append(t.deletes[diskID], fragmentID...)
 }
@@ -61,16 +61,16 @@ func (t *transaction) flushDeletes() {
 	}
 }
 
-func (p keyspace) makeDeleteKey(diskID uint32, sequence uint64) rowKey {
-	return p.makeKey(tableDeletes).addUint32(diskID).addUint64(sequence)
+func (p keyspace) makeDeleteKey(diskID protocol.DiskID, sequence uint64) rowKey {
+	return p.makeKey(tableDeletes).addDiskID(diskID).addUint64(sequence)
 }
 
-func (p keyspace) makeDeleteBounds(diskID uint32, firstSequence uint64) (start, end rowKey) {
-	return p.makeDeleteKey(diskID, firstSequence), p.makeKey(tableDeletes).addUint32(diskID).computeEnd()
+func (p keyspace) makeDeleteBounds(diskID protocol.DiskID, firstSequence uint64) (start, end rowKey) {
+	return p.makeDeleteKey(diskID, firstSequence), p.makeKey(tableDeletes).addDiskID(diskID).computeEnd()
 }
 
 // dropDeletes removes a disk's queue rows up to and including lastSequence.
-func (t *transaction) dropDeletes(diskID uint32, lastSequence uint64) {
+func (t *transaction) dropDeletes(diskID protocol.DiskID, lastSequence uint64) {
 	queue, exists := t.deleteQueues[diskID]
 	if !exists || queue.FirstSequence > lastSequence {
 		return
@@ -93,10 +93,10 @@ func (t *transaction) applyFenceDisks(fence *protocol.FenceDisks) {
 		t.saveState()
 	}
 	t.stats.FencedDisks = maps.Clone(t.stats.FencedDisks)
-	fenceDisk := func(diskID uint32, state protocol.State) {
+	fenceDisk := func(diskID protocol.DiskID, state protocol.State) {
 		if t.stats.FencedDisks[diskID] < state {
 			t.stats.FencedDisks[diskID] = state
-			t.setBytes(t.makeKey(tableFencedDisks).addUint32(diskID), []byte{byte(state)})
+			t.setBytes(t.makeKey(tableFencedDisks).addDiskID(diskID), []byte{byte(state)})
 		}
 	}
 	for _, diskID := range fence.DrainingDiskIds {
@@ -112,14 +112,14 @@ func (t *transaction) applyFenceDisks(fence *protocol.FenceDisks) {
 
 // unfenceDisks ignores a command from an outdated map, in which a disk that is draining again may be in service.
 // The fence of that later drain has raised MinPlacementEpoch to its epoch. FencedDisks must be a private copy.
-func (t *transaction) unfenceDisks(diskIDs []uint32) {
+func (t *transaction) unfenceDisks(diskIDs []protocol.DiskID) {
 	if (t.getRevision() < protocol.Revision2) || (t.command.PlacementEpoch < t.state.MinPlacementEpoch) {
 		return
 	}
 	for _, diskID := range diskIDs {
 		if t.stats.FencedDisks[diskID] == protocol.State_STATE_DRAINING {
 			delete(t.stats.FencedDisks, diskID)
-			t.deleteRow(t.makeKey(tableFencedDisks).addUint32(diskID))
+			t.deleteRow(t.makeKey(tableFencedDisks).addDiskID(diskID))
 		}
 	}
 }
@@ -128,7 +128,7 @@ func (t *transaction) unfenceDisks(diskIDs []uint32) {
 // fragments above afterSequence, and the sequence number that acknowledges them
 // (afterSequence if there are none). It returns whole rows, so it exceeds limit
 // fragments only if the first row does; a row holds about 2,000 at most.
-func (s *Shard) ReadDeleteQueue(db *pebble.DB, diskID uint32, afterSequence uint64, limit int) (fragmentIDs []byte, lastSequence uint64, err error) {
+func (s *Shard) ReadDeleteQueue(db *pebble.DB, diskID protocol.DiskID, afterSequence uint64, limit int) (fragmentIDs []byte, lastSequence uint64, err error) {
 	lastSequence = afterSequence
 	queue, exists := s.GetStats().DeleteQueues[diskID]
 	if !exists {

@@ -9,7 +9,7 @@ import (
 // The disk is drained at epoch 5, in service at 6, drained again at 7, and then removed.
 func TestOnlyCurrentCancellationUnfencesDisk(t *testing.T) {
 	r := newReplicaAtRevision(t, protocol.Revision1)
-	diskIDs := []uint32{1}
+	diskIDs := []protocol.DiskID{1}
 	unfenceAt := func(epoch uint64) {
 		command := newCommand("", &protocol.FenceDisks{UnfencedDiskIds: diskIDs})
 		command.PlacementEpoch = epoch

@@ -14,7 +14,7 @@ const maxUnindexedRows = 64
 // VisitFingerprints passes to visit the fingerprint of each fragment that a stripe references on a disk and that was
 // issued in [firstUnixMs, endUnixMs). isComplete is false if too much of that range is not indexed yet.
 func (s *Shard) VisitFingerprints(
-	db *pebble.DB, diskID uint32, firstUnixMs, endUnixMs int64, visit func(protocol.Fingerprint),
+	db *pebble.DB, diskID protocol.DiskID, firstUnixMs, endUnixMs int64, visit func(protocol.Fingerprint),
 ) (isComplete bool, err error) {
 	visitEntry := func(entry diskEntry) {
 		if (entry.diskID == diskID) && entry.kind.hasFingerprint() {
@@ -35,7 +35,7 @@ func (s *Shard) VisitFingerprints(
 
 // FindStripesByFingerprint returns the stripes that reference a fragment with fingerprint on a disk.
 func (s *Shard) FindStripesByFingerprint(
-	db *pebble.DB, diskID uint32, fingerprint protocol.Fingerprint,
+	db *pebble.DB, diskID protocol.DiskID, fingerprint protocol.Fingerprint,
 ) ([]*protocol.Stripe, error) {
 	return runSnapshotQuery(s, db, func(r *reader) (stripes []*protocol.Stripe, _ error) {
 		for key := range r.scanPrefix(r.makeAttemptKey(encodeTimePrefix(fingerprint.UnixMs))) {

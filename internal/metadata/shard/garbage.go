@@ -38,12 +38,12 @@ func (t *transaction) queueGarbage(id uint64, garbage *row.Garbage) {
 	t.setRow(t.makeGarbageKey(t.computeCurrentSlot(), id), garbage)
 }
 
-func makeScope(bucketID uint32, key string) []byte {
+func makeScope(bucketID protocol.BucketID, key string) []byte {
 	return make(rowKey, 0, 12).addScope(bucketID, key)
 }
 
 // retireVersion passes the reference of a removed row to a garbage row.
-func (t *transaction) retireVersion(bucketID uint32, key string, version *row.Version) {
+func (t *transaction) retireVersion(bucketID protocol.BucketID, key string, version *row.Version) {
 	if version.IsShared && t.getRow(t.makeGarbageKey(t.computeCurrentSlot(), version.Object.Version), nil) {
 		// The new row overwrites that one.
 		t.releaseReference(version)

@@ -9,7 +9,7 @@ import (
 // put on. There, a delete leaves a tombstone that identifies the content.
 
 func (t *transaction) makeTombstoneKey() rowKey {
-	return t.makeKey(tableTombstones).addUint32(t.command.BucketId).addString(t.command.Key)
+	return t.makeKey(tableTombstones).addBucketID(t.command.BucketId).addString(t.command.Key)
 }
 
 // violatesImmutability reports whether object must not follow previous, which is nil for an absent key.

@@ -26,7 +26,7 @@ func placeRandomly(stripe *protocol.Stripe, dataCount, parityCount int) {
 	stripe.DiskIds = nil
 	stripe.Checksums = nil
 	for len(stripe.DiskIds) < dataCount+parityCount {
-		diskID := 1 + rand.Uint32N(fleetDiskCount)
+		diskID := protocol.DiskID(1 + rand.Uint32N(fleetDiskCount))
 		if !slices.Contains(stripe.DiskIds, diskID) {
 			stripe.DiskIds = append(stripe.DiskIds, diskID)
 			stripe.Checksums = append(stripe.Checksums, rand.Uint64())
@@ -99,7 +99,7 @@ func (r *replica) measureReclamation() float64 {
 }
 
 func (r *replica) measureIndexQueries(b *testing.B) {
-	serverDiskIDs := []uint32{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}
+	serverDiskIDs := []protocol.DiskID{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}
 	rejectAll := func([]DiskReference) bool { return false }
 	for name, query := range map[string]func(){
 		"count-disk":   func() { r.scanDisks(serverDiskIDs[:1], rejectAll, 1024) },

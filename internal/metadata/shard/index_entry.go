@@ -67,10 +67,10 @@ func compareEntries(a, b indexEntry) int {
 
 type diskEntry struct {
 	indexEntry
-	diskID uint32
+	diskID protocol.DiskID
 }
 
-func newDiskEntry(diskID uint32, kind entryKind, fingerprint protocol.Fingerprint) diskEntry {
+func newDiskEntry(diskID protocol.DiskID, kind entryKind, fingerprint protocol.Fingerprint) diskEntry {
 	return diskEntry{indexEntry: indexEntry{Fingerprint: fingerprint, kind: kind}, diskID: diskID}
 }
 

@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
+import (
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
 
 // indexPartitionCount is the number of log entries that index one batch, each for the disks whose IDs have one
 // remainder. A smaller batch would shorten an entry too, but write a row for nearly every fragment.
@@ -12,11 +15,13 @@ type partitionSet uint8
 
 const allPartitions partitionSet = 1<<indexPartitionCount - 1
 
-func (s partitionSet) hasDisk(diskID uint32) bool { return (s>>(diskID%indexPartitionCount))&1 != 0 }
+func (s partitionSet) hasDisk(diskID protocol.DiskID) bool {
+	return (s>>(diskID%indexPartitionCount))&1 != 0
+}
 
 // getDiskWatermark returns the attempt ID, or prefix, below which the index has a disk's entries.
-func getDiskWatermark(state *row.State, diskID uint32) []byte {
-	if diskID%indexPartitionCount < state.IndexedPartitionCount {
+func getDiskWatermark(state *row.State, diskID protocol.DiskID) []byte {
+	if uint32(diskID)%indexPartitionCount < state.IndexedPartitionCount {
 		return state.IndexBatchEnd
 	}
 	return state.IndexWatermark

@@ -32,12 +32,12 @@ type timeRange struct{ firstUnixMs, endUnixMs int64 }
 //
 // The runs of a disk overlap in at most one millisecond, so their keys sort by first and by last time.
 func (r *reader) readIndexRows(
-	diskID uint32, span timeRange, budget int, visitRow func(key []byte),
+	diskID protocol.DiskID, span timeRange, budget int, visitRow func(key []byte),
 ) (entries []indexEntry, endUnixMs int64) {
 	hasChanges := false
 	for _, table := range indexTables {
 		cost := 0
-		end := r.makeKey(table).addUint32(diskID).computeEnd()
+		end := r.makeKey(table).addDiskID(diskID).computeEnd()
 		for key, value := range r.scanRange(r.makeIndexKey(table, diskID, span.firstUnixMs), end) {
 			times := r.trimTable(key)[4:]
 			firstUnixMs := decodeUnixMilli(times[unixMilliSize:])
@@ -86,7 +86,7 @@ func (r *reader) cancelRemovals(entries []indexEntry) []indexEntry {
 }
 
 // readIndex is readIndexRows without the entries outside the shortened span.
-func (r *reader) readIndex(diskID uint32, span timeRange, budget int) (entries []indexEntry, endUnixMs int64) {
+func (r *reader) readIndex(diskID protocol.DiskID, span timeRange, budget int) (entries []indexEntry, endUnixMs int64) {
 	entries, endUnixMs = r.readIndexRows(diskID, span, budget, nil)
 	return slices.DeleteFunc(entries, func(entry indexEntry) bool {
 		return (entry.UnixMs < span.firstUnixMs) || (entry.UnixMs >= endUnixMs)
@@ -94,7 +94,7 @@ func (r *reader) readIndex(diskID uint32, span timeRange, budget int) (entries [
 }
 
 // visitIndex passes each of a disk's entries in span to visit, in bounded memory.
-func (r *reader) visitIndex(diskID uint32, span timeRange, visit func(diskEntry)) {
+func (r *reader) visitIndex(diskID protocol.DiskID, span timeRange, visit func(diskEntry)) {
 	for span.firstUnixMs < span.endUnixMs {
 		var entries []indexEntry
 		entries, span.firstUnixMs = r.readIndex(diskID, span, compactionBudget)
@@ -105,11 +105,11 @@ func (r *reader) visitIndex(diskID uint32, span timeRange, visit func(diskEntry)
 }
 
 // findIndexedDisk returns the lowest disk ID above previousID that has an index row, or 0.
-func (r *reader) findIndexedDisk(previousID uint32) (diskID uint32) {
+func (r *reader) findIndexedDisk(previousID protocol.DiskID) (diskID protocol.DiskID) {
 	for _, table := range indexTables {
-		start := r.makeKey(table).addUint32(previousID).computeEnd()
+		start := r.makeKey(table).addDiskID(previousID).computeEnd()
 		for key := range r.scanRange(start, r.makeKey(table).computeEnd()) {
-			foundID := binary.BigEndian.Uint32(r.trimTable(key))
+			foundID := protocol.DiskID(binary.BigEndian.Uint32(r.trimTable(key)))
 			if (diskID == 0) || (foundID < diskID) {
 				diskID = foundID
 			}

@@ -12,7 +12,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-var testDiskIDs = []uint32{1, 2, 3, 4, 5}
+var testDiskIDs = []protocol.DiskID{1, 2, 3, 4, 5}
 
 // indexAttempts indexes the attempts that were issued before endUnixMs, and returns the number of entries applied.
 func (r *replica) indexAttempts(endUnixMs int64) (entryCount int) {
@@ -41,7 +41,7 @@ func (r *replica) compactIndex() (entryCount int) {
 }
 
 // scanDisks returns the attempt IDs of a complete ScanFilteredStripes, and its number of pages.
-func (r *replica) scanDisks(diskIDs []uint32, filter StripeFilter, limit int) (attemptIDs [][]byte, pageCount int) {
+func (r *replica) scanDisks(diskIDs []protocol.DiskID, filter StripeFilter, limit int) (attemptIDs [][]byte, pageCount int) {
 	for cursor := []byte(nil); (pageCount == 0) || (cursor != nil); pageCount++ {
 		records, nextCursor, err := r.shard.ScanFilteredStripes(r.db, diskIDs, filter, cursor, limit)
 		require.NoError(r.t, err)
@@ -53,7 +53,7 @@ func (r *replica) scanDisks(diskIDs []uint32, filter StripeFilter, limit int) (a
 	return attemptIDs, pageCount
 }
 
-func (r *replica) computeDigest(diskID uint32, firstUnixMs, endUnixMs int64) (digest protocol.Digest, isComplete bool) {
+func (r *replica) computeDigest(diskID protocol.DiskID, firstUnixMs, endUnixMs int64) (digest protocol.Digest, isComplete bool) {
 	isComplete, err := r.shard.VisitFingerprints(r.db, diskID, firstUnixMs, endUnixMs, digest.AddFingerprint)
 	require.NoError(r.t, err)
 	return digest, isComplete
@@ -85,7 +85,7 @@ func (r *replica) requireConsistentIndex() {
 				expectedIDs = append(expectedIDs, stripe.AttemptId)
 			}
 		}
-		attemptIDs, _ := r.scanDisks([]uint32{diskID}, nil, 2+len(records)/16)
+		attemptIDs, _ := r.scanDisks([]protocol.DiskID{diskID}, nil, 2+len(records)/16)
 		require.Equal(r.t, expectedIDs, attemptIDs, "disk %d", diskID)
 		digest, isComplete := r.computeDigest(diskID, 0, protocol.MaxIssueUnixMs)
 		if isComplete {
@@ -95,7 +95,7 @@ func (r *replica) requireConsistentIndex() {
 }
 
 // putOnDisks commits a stripe on three disks.
-func (r *replica) putOnDisks(key string, diskIDs ...uint32) {
+func (r *replica) putOnDisks(key string, diskIDs ...protocol.DiskID) {
 	put := r.newPut(key)
 	put.GetCommit().Stripe.DiskIds = diskIDs
 	r.requireOutcome(kindCommitted, put)
@@ -158,12 +158,12 @@ func TestDiskScanSkipsOtherDisks(t *testing.T) {
 		}
 	}
 	r.indexAttempts(r.nowUnixMs + 1)
-	attemptIDs, pageCount := r.scanDisks([]uint32{4, 5}, nil, pageSize)
+	attemptIDs, pageCount := r.scanDisks([]protocol.DiskID{4, 5}, nil, pageSize)
 	require.Len(t, attemptIDs, stripeCount/200)
 	require.LessOrEqual(t, pageCount, 3)
 
 	referenceCounts := map[int]int{}
-	attemptIDs, _ = r.scanDisks([]uint32{1, 4}, func(references []DiskReference) bool {
+	attemptIDs, _ = r.scanDisks([]protocol.DiskID{1, 4}, func(references []DiskReference) bool {
 		referenceCounts[len(references)]++
 		return len(references) > 1
 	}, pageSize)
@@ -235,11 +235,11 @@ func TestIndexIsExactAfterEachEntryOfBatch(t *testing.T) {
 		}
 		r.requireConsistentIndex()
 		rejectedCount := 0
-		attemptIDs, _ := r.scanDisks([]uint32{1}, func(references []DiskReference) bool {
+		attemptIDs, _ := r.scanDisks([]protocol.DiskID{1}, func(references []DiskReference) bool {
 			rejectedCount += len(references)
 			return false
 		}, 16)
-		expectedIDs, _ := r.scanDisks([]uint32{1}, nil, 16)
+		expectedIDs, _ := r.scanDisks([]protocol.DiskID{1}, nil, 16)
 		require.Len(t, expectedIDs, rejectedCount+len(attemptIDs))
 	}
 	require.Zero(t, r.indexAttempts(endUnixMs))
@@ -260,8 +260,8 @@ func TestAuditOfAllDisksReadsNoIndexRow(t *testing.T) {
 	r := newReplica(t)
 	r.commitRandomStripes(100, 8)
 	r.indexAttempts(r.nowUnixMs + 1)
-	var diskIDs []uint32
-	for diskID := range uint32(fleetDiskCount) {
+	var diskIDs []protocol.DiskID
+	for diskID := range protocol.DiskID(fleetDiskCount) {
 		diskIDs = append(diskIDs, diskID+1)
 	}
 	start := keyspace(testPrefix).makeKey(tableIndexRuns)

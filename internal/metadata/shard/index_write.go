@@ -52,12 +52,12 @@ func (t *transaction) updateAttemptEntries(attemptID protocol.AttemptID, previou
 }
 
 // makeIndexKey returns the prefix of the rows whose last entry was issued at lastUnixMs.
-func (p keyspace) makeIndexKey(table table, diskID uint32, lastUnixMs int64) rowKey {
-	return p.makeKey(table).addUint32(diskID).addUnixMilli(lastUnixMs)
+func (p keyspace) makeIndexKey(table table, diskID protocol.DiskID, lastUnixMs int64) rowKey {
+	return p.makeKey(table).addDiskID(diskID).addUnixMilli(lastUnixMs)
 }
 
 // writeIndexRows writes entries, which are in the order of their times, under keys that have never been used.
-func (t *transaction) writeIndexRows(table table, diskID uint32, entries []indexEntry) {
+func (t *transaction) writeIndexRows(table table, diskID protocol.DiskID, entries []indexEntry) {
 	for run := range slices.Chunk(entries, maxRunEntries) {
 		key := t.makeIndexKey(table, diskID, run[len(run)-1].UnixMs).addUnixMilli(run[0].UnixMs)
 		t.indexRowBuffer = encodeEntries(t.indexRowBuffer[:0], run)
@@ -77,7 +77,7 @@ func (t *transaction) applyIndexAttempts(endUnixMs int64) {
 	if state.IndexBatchEnd == nil {
 		return
 	}
-	entriesByDisk := map[uint32][]indexEntry{}
+	entriesByDisk := map[protocol.DiskID][]indexEntry{}
 	addEntry := func(entry diskEntry) {
 		entriesByDisk[entry.diskID] = append(entriesByDisk[entry.diskID], entry.indexEntry)
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // table is the key byte that follows the shard's prefix. docs/formats/shard.md specifies each table.
@@ -56,6 +58,9 @@ func (k rowKey) addString(value string) rowKey { return append(k, value...) }
 func (k rowKey) addUint32(value uint32) rowKey { return binary.BigEndian.AppendUint32(k, value) }
 func (k rowKey) addUint64(value uint64) rowKey { return binary.BigEndian.AppendUint64(k, value) }
 
+func (k rowKey) addBucketID(id protocol.BucketID) rowKey { return k.addUint32(uint32(id)) }
+func (k rowKey) addDiskID(id protocol.DiskID) rowKey     { return k.addUint32(uint32(id)) }
+
 const unixMilliSize = 6
 
 // addUnixMilli appends the time with which attempt IDs and UUIDv7s begin.
@@ -66,8 +71,8 @@ func (k rowKey) addUnixMilli(unixMs int64) rowKey {
 func decodeUnixMilli(encoded []byte) int64 { return int64(binary.BigEndian.Uint64(encoded) >> 16) }
 
 // addScope appends a fixed-size identity of an object key.
-func (k rowKey) addScope(bucketID uint32, key string) rowKey {
-	return k.addUint32(bucketID).addUint64(xxh3.HashString(key))
+func (k rowKey) addScope(bucketID protocol.BucketID, key string) rowKey {
+	return k.addBucketID(bucketID).addUint64(xxh3.HashString(key))
 }
 
 // addEscaped appends value with each zero byte followed by 0xff, so that the
@@ -104,16 +109,16 @@ func (p keyspace) getTable(key []byte) table { return table(key[len(p)]) }
 // trimTable returns the part of key after the table tag.
 func (p keyspace) trimTable(key []byte) []byte { return key[len(p)+1:] }
 
-func (p keyspace) makeVersionKey(bucketID uint32, key string) rowKey {
-	return p.makeKey(tableVersions).addUint32(bucketID).addString(key)
+func (p keyspace) makeVersionKey(bucketID protocol.BucketID, key string) rowKey {
+	return p.makeKey(tableVersions).addBucketID(bucketID).addString(key)
 }
 
 func (p keyspace) makeAttemptKey(attemptID []byte) rowKey {
 	return p.makeKey(tableAttempts).addBytes(attemptID)
 }
 
-func (p keyspace) makeUploadKey(bucketID uint32, key string, uploadID []byte) rowKey {
-	return p.makeKey(tableUploads).addUint32(bucketID).addEscaped(key).addByte(0).addByte(0).addBytes(uploadID)
+func (p keyspace) makeUploadKey(bucketID protocol.BucketID, key string, uploadID []byte) rowKey {
+	return p.makeKey(tableUploads).addBucketID(bucketID).addEscaped(key).addByte(0).addByte(0).addBytes(uploadID)
 }
 
 func (p keyspace) makeContentKey(contentID uint64, section byte) rowKey {

@@ -19,7 +19,7 @@ type ObjectIterator struct {
 }
 
 // NewObjectIterator returns an iterator over the keys that begin with prefix.
-func (s *Shard) NewObjectIterator(db pebble.Reader, bucketID uint32, prefix string) (*ObjectIterator, error) {
+func (s *Shard) NewObjectIterator(db pebble.Reader, bucketID protocol.BucketID, prefix string) (*ObjectIterator, error) {
 	i := &ObjectIterator{reader: reader{keyspace: s.keyPrefix, source: db}, bucket: s.keyPrefix.makeVersionKey(bucketID, "")}
 	if _, err := s.checkQueriedBucket(bucketID); err != nil {
 		return nil, err
@@ -79,7 +79,7 @@ func (s *Shard) ListUploads(db *pebble.DB, request *protocol.ListUploadsRequest)
 		if err != nil {
 			return nil, err
 		}
-		prefix := r.makeKey(tableUploads).addUint32(request.BucketId).addEscaped(request.Prefix)
+		prefix := r.makeKey(tableUploads).addBucketID(request.BucketId).addEscaped(request.Prefix)
 		start := r.makeUploadKey(request.BucketId, request.AfterKey, request.AfterUploadId).computeEnd()
 		iterator, err := s.newListingIterator(db, prefix)
 		if err != nil {

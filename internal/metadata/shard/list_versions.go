@@ -33,7 +33,7 @@ func (s *Shard) NewVersionIterator(db *pebble.DB, request *protocol.ListObjectsR
 	if err != nil {
 		return nil, cmp.Or(err, snapshot.Close())
 	}
-	bucket := s.keyPrefix.makeKey(tableRetained).addUint32(request.BucketId)
+	bucket := s.keyPrefix.makeKey(tableRetained).addBucketID(request.BucketId)
 	retained, err := s.newListingIterator(snapshot, slices.Clone(bucket).addEscaped(request.Prefix))
 	if err != nil {
 		return nil, cmp.Or(err, current.Close(), snapshot.Close())

@@ -212,13 +212,13 @@ func (m *model) sendReplacement() {
 	records, _, err := m.shard.ScanStripes(m.db, nil, 1000)
 	require.NoError(m.t, err)
 	stripe := drawElement(m, "stripe", records).Stripe
-	fragmentIndex, diskID := drawElement(m, "fragment", []uint32{0, 1}), drawElement(m, "disk", []uint32{1, 2, 4, 5})
+	fragmentIndex, diskID := drawElement(m, "fragment", []uint32{0, 1}), drawElement(m, "disk", []protocol.DiskID{1, 2, 4, 5})
 	if index := slices.Index(stripe.DiskIds, diskID); index >= 0 {
 		fragmentIndex = uint32(index)
 	}
 	attemptID := m.newAttemptID("")
 	copy(attemptID[6:14], stripe.AttemptId[6:])
-	replace := &protocol.ReplaceFragments{Expected: stripe, AttemptId: attemptID, FragmentIndexes: []uint32{fragmentIndex}, DiskIds: []uint32{diskID}}
+	replace := &protocol.ReplaceFragments{Expected: stripe, AttemptId: attemptID, FragmentIndexes: []uint32{fragmentIndex}, DiskIds: []protocol.DiskID{diskID}}
 	m.staged = append(m.staged, fragmentCopy{diskID, protocol.NewFragmentID(protocol.AttemptID(attemptID), int(fragmentIndex))})
 	m.sendCommand(newCommand("", replace))
 }
@@ -313,8 +313,8 @@ func (m *model) sendIndexCommand() {
 	diskID := drawElement(m, "disk", testDiskIDs)
 	audited := []*protocol.AuditedDisk{{DiskId: diskID, OpenCount: m.index}}
 	command := drawElement(m, "command", []*protocol.Command{
-		newCommand("", &protocol.RecordAudits{AuditedDisks: audited, ClearedDiskIds: []uint32{1}}),
-		newCommand("", &protocol.RecordAudits{SuspectDiskIds: []uint32{diskID}}),
+		newCommand("", &protocol.RecordAudits{AuditedDisks: audited, ClearedDiskIds: []protocol.DiskID{1}}),
+		newCommand("", &protocol.RecordAudits{SuspectDiskIds: []protocol.DiskID{diskID}}),
 		newCommand("", &protocol.CompactIndex{DiskId: diskID, FirstUnixMs: unixMs}),
 		newCommand("", &protocol.IndexAttempts{EndUnixMs: unixMs}),
 	})

@@ -19,7 +19,7 @@ type writeRecord struct {
 	isV7 bool
 }
 
-func (p keyspace) locateWrite(bucketID uint32, key string, write *protocol.Write) writeRecord {
+func (p keyspace) locateWrite(bucketID protocol.BucketID, key string, write *protocol.Write) writeRecord {
 	issuedUnixMs, isV7 := protocol.ParseUUIDv7Time(write.Id)
 	table := tableOutcomesV7
 	if !isV7 {

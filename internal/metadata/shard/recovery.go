@@ -37,7 +37,7 @@ func (s *Shard) PurgeDeletedObjects(db *pebble.DB, buckets []*protocol.Bucket) e
 
 // purgeObjectBatch deletes the bucket's first objects from firstKey on, and returns the last of their keys.
 // It deletes as many retained versions.
-func (s *Shard) purgeObjectBatch(db *pebble.DB, bucketID uint32, firstKey string) (lastKey string, err error) {
+func (s *Shard) purgeObjectBatch(db *pebble.DB, bucketID protocol.BucketID, firstKey string) (lastKey string, err error) {
 	batch := db.NewIndexedBatch()
 	defer batch.Close()
 	t := transaction{Shard: s, batch: batch, command: &protocol.Command{BucketId: bucketID}}

@@ -46,7 +46,7 @@ func TestRefusalQueuesDeletesOfItsFragments(t *testing.T) {
 		},
 		"draining disk": func(r *replica) []fragmentCopy {
 			put := r.newPut("key")
-			r.requireSuccess(newCommand("", &protocol.FenceDisks{DrainingDiskIds: []uint32{1}}))
+			r.requireSuccess(newCommand("", &protocol.FenceDisks{DrainingDiskIds: []protocol.DiskID{1}}))
 			r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, put)
 			return listCopies(put.GetCommit().Stripe)
 		},

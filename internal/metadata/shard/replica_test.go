@@ -102,7 +102,7 @@ func newReplicaAtRevision(t testingT, revision uint32) *replica {
 }
 
 func (r *replica) reload() {
-	getBucket := func(uint32) *protocol.Bucket { return r.bucket }
+	getBucket := func(protocol.BucketID) *protocol.Bucket { return r.bucket }
 	r.shard = New(0, Options{KeyPrefix: testPrefix, CachedRowCount: r.cachedRowCount, GetBucket: getBucket})
 	require.NoError(r.t, r.shard.Load(r.db))
 }
@@ -208,7 +208,7 @@ func (r *replica) newAttemptID(key string) []byte {
 
 // newStripe returns a 2+1 stripe on disks 1, 2 and 3.
 func (r *replica) newStripe(key string) *protocol.Stripe {
-	return &protocol.Stripe{AttemptId: r.newAttemptID(key), Size: testStripeSize, DataFragmentCount: 2, DiskIds: []uint32{1, 2, 3}, Checksums: []uint64{1, 2, 3}}
+	return &protocol.Stripe{AttemptId: r.newAttemptID(key), Size: testStripeSize, DataFragmentCount: 2, DiskIds: []protocol.DiskID{1, 2, 3}, Checksums: []uint64{1, 2, 3}}
 }
 
 func (r *replica) newPut(key string) *protocol.Command {
@@ -233,8 +233,8 @@ func (r *replica) newDelete(key string) *protocol.Command {
 }
 
 // newReplace moves fragment 0 of a stripe to a disk.
-func (r *replica) newReplace(expected *protocol.Stripe, diskID uint32) *protocol.Command {
-	return newCommand("", &protocol.ReplaceFragments{Expected: expected, AttemptId: r.newAttemptID("key"), FragmentIndexes: []uint32{0}, DiskIds: []uint32{diskID}})
+func (r *replica) newReplace(expected *protocol.Stripe, diskID protocol.DiskID) *protocol.Command {
+	return newCommand("", &protocol.ReplaceFragments{Expected: expected, AttemptId: r.newAttemptID("key"), FragmentIndexes: []uint32{0}, DiskIds: []protocol.DiskID{diskID}})
 }
 
 func newAbortAttempt(attemptID []byte) *protocol.Command {
@@ -276,7 +276,7 @@ func (r *replica) lookUpStripe() *protocol.Stripe {
 
 // fragmentCopy is one fragment ID on one disk.
 type fragmentCopy struct {
-	diskID     uint32
+	diskID     protocol.DiskID
 	fragmentID protocol.FragmentID
 }
 
@@ -313,7 +313,7 @@ func (r *replica) drainDeletes() (copies []fragmentCopy) {
 			for id := range slices.Chunk(encoded, protocol.FragmentIDSize) {
 				copies = append(copies, fragmentCopy{diskID, protocol.FragmentID(id)})
 			}
-			r.requireSuccess(newCommand("", &protocol.AcknowledgeDeletes{DiskIds: []uint32{diskID}, Sequences: []uint64{sequence}}))
+			r.requireSuccess(newCommand("", &protocol.AcknowledgeDeletes{DiskIds: []protocol.DiskID{diskID}, Sequences: []uint64{sequence}}))
 		}
 	}
 	return copies

@@ -21,11 +21,11 @@ func getSequence(version *row.Version) uint64 {
 	return cmp.Or(version.Sequence, version.Object.Version)
 }
 
-func (p keyspace) makeHistoryPrefix(table table, bucketID uint32, key string) rowKey {
-	return p.makeKey(table).addUint32(bucketID).addEscaped(key).addByte(0).addByte(0)
+func (p keyspace) makeHistoryPrefix(table table, bucketID protocol.BucketID, key string) rowKey {
+	return p.makeKey(table).addBucketID(bucketID).addEscaped(key).addByte(0).addByte(0)
 }
 
-func (p keyspace) makeRetainedKey(bucketID uint32, key string, sequence uint64) rowKey {
+func (p keyspace) makeRetainedKey(bucketID protocol.BucketID, key string, sequence uint64) rowKey {
 	return p.makeHistoryPrefix(tableRetained, bucketID, key).addUint64(^sequence)
 }
 
@@ -36,12 +36,12 @@ func decodeRetainedKey(suffix []byte) []byte {
 }
 
 // makeSequenceKey names the row with the sequence of a retained version whose ID differs from it.
-func (p keyspace) makeSequenceKey(bucketID uint32, key string, versionID uint64) rowKey {
+func (p keyspace) makeSequenceKey(bucketID protocol.BucketID, key string, versionID uint64) rowKey {
 	return p.makeHistoryPrefix(tableSequences, bucketID, key).addUint64(versionID)
 }
 
 // getRetained returns the retained version or delete marker with a sequence, or nil.
-func (r *reader) getRetained(bucketID uint32, key string, sequence uint64) *row.Retained {
+func (r *reader) getRetained(bucketID protocol.BucketID, key string, sequence uint64) *row.Retained {
 	retained := &row.Retained{}
 	if !r.getRow(r.makeRetainedKey(bucketID, key, sequence), retained) {
 		return nil
@@ -50,7 +50,7 @@ func (r *reader) getRetained(bucketID uint32, key string, sequence uint64) *row.
 }
 
 // findRetained returns the retained version or delete marker with a version ID, or nil.
-func (r *reader) findRetained(bucketID uint32, key string, versionID uint64) *row.Retained {
+func (r *reader) findRetained(bucketID protocol.BucketID, key string, versionID uint64) *row.Retained {
 	sequence := &row.Number{Value: versionID}
 	r.getRow(r.makeSequenceKey(bucketID, key, versionID), sequence)
 	retained := r.getRetained(bucketID, key, sequence.Value)
@@ -65,7 +65,7 @@ func hasVersionID(version *row.Version, versionID uint64) bool {
 }
 
 // findNewestRetained returns a key's newest retained version, or nil if more than maxMarkerCount markers precede it.
-func (r *reader) findNewestRetained(bucketID uint32, key string, maxMarkerCount int) *row.Retained {
+func (r *reader) findNewestRetained(bucketID protocol.BucketID, key string, maxMarkerCount int) *row.Retained {
 	markerCount := 0
 	for position, value := range r.scanPrefix(r.makeHistoryPrefix(tableRetained, bucketID, key)) {
 		retained := &row.Retained{}
@@ -82,7 +82,7 @@ func (r *reader) findNewestRetained(bucketID uint32, key string, maxMarkerCount 
 
 // findVersion returns the version or delete marker with versionID, or for 0 the current version, or else nil.
 // Unless versionID is 0, it reads several rows.
-func (r *reader) findVersion(bucketID uint32, key string, versionID uint64) *row.Version {
+func (r *reader) findVersion(bucketID protocol.BucketID, key string, versionID uint64) *row.Version {
 	current := r.getVersion(bucketID, key)
 	if (versionID == 0) || hasVersionID(current, versionID) {
 		return current
@@ -100,7 +100,7 @@ func (r *reader) refreshStripe(version *row.Version) {
 }
 
 // getRetentionPolicy returns nil if the bucket has none since its latest creation.
-func (t *transaction) getRetentionPolicy(bucketID uint32) *protocol.RetentionPolicy {
+func (t *transaction) getRetentionPolicy(bucketID protocol.BucketID) *protocol.RetentionPolicy {
 	bucket := t.buckets[bucketID]
 	if bucket.GetRetentionPolicy().GetEpoch() <= bucket.GetDeletionEpoch() {
 		return nil
@@ -169,7 +169,7 @@ func (t *transaction) addRetained(version *row.Version) {
 }
 
 // removeRetained undoes addRetained. A lookup may just have returned the version, so its read lease starts.
-func (t *transaction) removeRetained(bucketID uint32, key string, retained *row.Retained) {
+func (t *transaction) removeRetained(bucketID protocol.BucketID, key string, retained *row.Retained) {
 	version := retained.Version
 	sequence := getSequence(version)
 	t.deleteRow(t.makeRetainedKey(bucketID, key, sequence))

@@ -12,8 +12,8 @@ import (
 // Retained versions expire in the order of their retirement, separately for each bucket. No row holds
 // a deadline, so a new policy applies to the existing versions without a write to any of them.
 
-func (p keyspace) makeRetirementKey(bucketID uint32, retiredMs uint64) rowKey {
-	return p.makeKey(tableRetirements).addUint32(bucketID).addUint64(retiredMs)
+func (p keyspace) makeRetirementKey(bucketID protocol.BucketID, retiredMs uint64) rowKey {
+	return p.makeKey(tableRetirements).addBucketID(bucketID).addUint64(retiredMs)
 }
 
 func countRetainedRows(bucket *row.Bucket) uint64 {
@@ -34,7 +34,7 @@ func (t *transaction) applyRetentionPolicy() {
 
 // ListOutdatedPolicies returns the IDs of the buckets for which Options.GetBucket has a newer retention policy than
 // the shard has stored. The leader proposes a SyncBucket for each.
-func (s *Shard) ListOutdatedPolicies() (bucketIDs []uint32) {
+func (s *Shard) ListOutdatedPolicies() (bucketIDs []protocol.BucketID) {
 	for bucketID, epoch := range s.GetStats().policyEpochs {
 		if s.getBucket(bucketID).GetRetentionPolicy().GetEpoch() > epoch {
 			bucketIDs = append(bucketIDs, bucketID)
@@ -45,14 +45,14 @@ func (s *Shard) ListOutdatedPolicies() (bucketIDs []uint32) {
 
 // computeExpiryEndMs returns the shard time before which a bucket's expired versions were retired.
 // The margin covers the part of one tick that precedes the retirement.
-func (t *transaction) computeExpiryEndMs(bucketID uint32) uint64 {
+func (t *transaction) computeExpiryEndMs(bucketID protocol.BucketID) uint64 {
 	endMs := t.subtractFromShardTime(t.getRetentionPolicy(bucketID).GetLifetimeMs())
 	return endMs - min(endMs, MaxTickElapsedMs)
 }
 
 // expireVersions removes a bounded number of the retained versions and delete markers whose lifetime has passed.
 func (t *transaction) expireVersions() {
-	var dueBucketIDs []uint32
+	var dueBucketIDs []protocol.BucketID
 	for bucketID := range t.stats.policyEpochs {
 		bucket := t.buckets[bucketID]
 		if (countRetainedRows(bucket) > 0) && (bucket.MinRetiredMs < t.computeExpiryEndMs(bucketID)) {
@@ -71,8 +71,8 @@ func (t *transaction) expireVersions() {
 }
 
 // expireBucketVersions removes up to limit of the bucket's rows that were retired before endMs.
-func (t *transaction) expireBucketVersions(bucketID uint32, endMs uint64, limit int) (removedCount int) {
-	prefix := t.makeKey(tableRetirements).addUint32(bucketID)
+func (t *transaction) expireBucketVersions(bucketID protocol.BucketID, endMs uint64, limit int) (removedCount int) {
+	prefix := t.makeKey(tableRetirements).addBucketID(bucketID)
 	start := t.makeRetirementKey(bucketID, t.buckets[bucketID].MinRetiredMs)
 	minRetiredMs := t.state.ShardTimeMs
 	for position, key := range t.scanRange(start, prefix.computeEnd()) {

@@ -15,7 +15,7 @@ type StripeRecord struct {
 	// Stripe.Offset is relative to the stripe's part.
 	Stripe *protocol.Stripe
 	// RetiredDiskIDs hold replaced copies that readers may still use.
-	RetiredDiskIDs []uint32
+	RetiredDiskIDs []protocol.DiskID
 }
 
 // newStripeRecord takes ownership of attemptID and attempt.
@@ -58,7 +58,7 @@ func (s *Shard) FindStripe(db *pebble.DB, attemptID protocol.AttemptID) (*protoc
 
 // ObjectRecord is a current or a retained version with all its stripes.
 type ObjectRecord struct {
-	BucketID uint32
+	BucketID protocol.BucketID
 	Key      string
 	Version  uint64
 	// RetainedVersionID is 0 for a current version.
@@ -100,7 +100,7 @@ func (s *Shard) scanVersions(
 // decodeObjectRecord accepts a row of tableVersions or tableRetained.
 func (r *reader) decodeObjectRecord(key, value []byte) (record ObjectRecord, isVersion bool) {
 	position := r.trimTable(key)
-	record.BucketID = binary.BigEndian.Uint32(position)
+	record.BucketID = protocol.BucketID(binary.BigEndian.Uint32(position))
 	version := &row.Version{Object: &protocol.Object{}}
 	if r.getTable(key) == tableVersions {
 		r.decodeRow(key, value, version)

@@ -48,7 +48,7 @@ func (s sealState) applyStamp(stamp *protocol.BucketStamp, index uint64) sealSta
 
 // checkOpen refuses a bucket that may be deleted: its name may belong to another ID, or to no bucket. It also
 // refuses a leader whose map predates a deletion, since the bucket may have become write-once.
-func (s sealState) checkOpen(bucketID uint32, stamp *protocol.BucketStamp) *protocol.Error {
+func (s sealState) checkOpen(bucketID protocol.BucketID, stamp *protocol.BucketStamp) *protocol.Error {
 	if s.isSealed {
 		return protocol.Errorf(protocol.Code_STALE_MAP, "bucket %d is sealed for deletion", bucketID)
 	}
@@ -60,7 +60,7 @@ func (s sealState) checkOpen(bucketID uint32, stamp *protocol.BucketStamp) *prot
 }
 
 // setSealState changes the maps in place, so they must not be published.
-func (s *Stats) setSealState(bucketID uint32, state sealState) {
+func (s *Stats) setSealState(bucketID protocol.BucketID, state sealState) {
 	if state != (sealState{}) {
 		s.sealStates[bucketID] = state
 	}
@@ -73,7 +73,7 @@ func (s *Stats) setSealState(bucketID uint32, state sealState) {
 
 func (t *transaction) getSealState() sealState { return t.stats.sealStates[t.command.BucketId] }
 
-func (t *transaction) saveSealState(bucketID uint32, state sealState) {
+func (t *transaction) saveSealState(bucketID protocol.BucketID, state sealState) {
 	t.updateBucket(bucketID, func(bucket *row.Bucket) {
 		bucket.SealGeneration = state.generation
 		bucket.IsSealed = state.isSealed
@@ -110,7 +110,7 @@ func (t *transaction) checkBucket() *protocol.Error {
 }
 
 // checkQueriedBucket is checkBucket for a query. Uploads with a content ID below deletionIndex are dead.
-func (s *Shard) checkQueriedBucket(bucketID uint32) (deletionIndex uint64, _ error) {
+func (s *Shard) checkQueriedBucket(bucketID protocol.BucketID) (deletionIndex uint64, _ error) {
 	stamp := s.getBucket(bucketID).NewStamp()
 	state := s.GetStats().sealStates[bucketID].applyStamp(stamp, math.MaxUint64)
 	if err := state.checkOpen(bucketID, stamp); err != nil {
@@ -130,14 +130,14 @@ func (t *transaction) checkReadAccess(extend *protocol.ExtendRead) *protocol.Err
 }
 
 // HasSeal reports whether the bucket is sealed with generation. The shard then holds none of its objects.
-func (s *Shard) HasSeal(bucketID uint32, generation uint64) bool {
+func (s *Shard) HasSeal(bucketID protocol.BucketID, generation uint64) bool {
 	state := s.GetStats().sealStates[bucketID]
 	return state.isSealed && (state.generation == generation)
 }
 
 // ListDecidedSeals returns the IDs of the sealed buckets whose deletion has ended according to Options.GetBucket.
 // The leader proposes a SyncBucket for each.
-func (s *Shard) ListDecidedSeals() (bucketIDs []uint32) {
+func (s *Shard) ListDecidedSeals() (bucketIDs []protocol.BucketID) {
 	for bucketID, state := range s.GetStats().undecidedSeals {
 		if !state.applyStamp(s.getBucket(bucketID).NewStamp(), 0).isUndecided {
 			bucketIDs = append(bucketIDs, bucketID)
@@ -209,8 +209,8 @@ func (t *transaction) expireBucketTimer(timer *row.Timer, budget *int) bool {
 }
 
 // abortUploadsBelow aborts the bucket's uploads that were created before endIndex, and reports whether none is left.
-func (t *transaction) abortUploadsBelow(bucketID uint32, endIndex uint64, budget *int) bool {
-	for key, value := range t.scanPrefix(t.makeKey(tableUploads).addUint32(bucketID)) {
+func (t *transaction) abortUploadsBelow(bucketID protocol.BucketID, endIndex uint64, budget *int) bool {
+	for key, value := range t.scanPrefix(t.makeKey(tableUploads).addBucketID(bucketID)) {
 		if *budget <= 0 {
 			return false
 		}

@@ -48,7 +48,7 @@ func (r *replica) reopenBucket() {
 }
 
 func (r *replica) syncBucket() {
-	require.Equal(r.t, []uint32{testBucketID}, r.shard.ListDecidedSeals())
+	require.Equal(r.t, []protocol.BucketID{testBucketID}, r.shard.ListDecidedSeals())
 	r.requireSuccess(newCommand("", &protocol.SyncBucket{}))
 	require.Empty(r.t, r.shard.ListDecidedSeals())
 }

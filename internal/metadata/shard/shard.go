@@ -19,7 +19,7 @@ const latestFormatVersion = protocol.LatestRevision + 1
 
 // ChangedKey names a key that received a new version.
 type ChangedKey struct {
-	BucketID uint32
+	BucketID protocol.BucketID
 	Key      string
 	Version  uint64
 	// Object belongs to the receiver of OnKeysChanged.
@@ -36,7 +36,7 @@ type Options struct {
 	OnKeysChanged func([]ChangedKey)
 	// GetBucket returns a bucket's record in the server's map, or nil. Queries about a bucket require it;
 	// Apply never calls it.
-	GetBucket func(bucketID uint32) *protocol.Bucket
+	GetBucket func(bucketID protocol.BucketID) *protocol.Bucket
 	// Tombstones, if set, receives the ranges in which listings step over deleted rows. Shards may share it.
 	Tombstones *TombstoneRanges
 }
@@ -56,27 +56,27 @@ type Stats struct {
 	// HasMoreWork reports that the last tick reached its work limit, so the next one should not wait.
 	HasMoreWork bool
 	// DeleteQueues has an entry for each disk with unacknowledged deletes.
-	DeleteQueues map[uint32]DeleteQueue
+	DeleteQueues map[protocol.DiskID]DeleteQueue
 	// FencedDisks maps a disk ID to STATE_DRAINING or STATE_REMOVED.
-	FencedDisks map[uint32]protocol.State
+	FencedDisks map[protocol.DiskID]protocol.State
 	// DiskAudits holds what RecordAudits has recorded, by disk ID.
-	DiskAudits map[uint32]DiskAudit
+	DiskAudits map[protocol.DiskID]DiskAudit
 
 	// sealStates omits zero values, and undecidedSeals is its subset with isUndecided.
-	sealStates     map[uint32]sealState
-	undecidedSeals map[uint32]sealState
+	sealStates     map[protocol.BucketID]sealState
+	undecidedSeals map[protocol.BucketID]sealState
 	// policyEpochs holds the epoch of each stored retention policy, by bucket ID.
-	policyEpochs map[uint32]uint64
+	policyEpochs map[protocol.BucketID]uint64
 }
 
 // Shard implements multiraft.StateMachine. Load, Apply and Publish must not run
 // concurrently. Every other method is a query: it is safe from any goroutine and
 // consistent in itself, and its caller confirms leadership first.
 type Shard struct {
-	id              uint32
+	id              protocol.ShardID
 	keyPrefix       keyspace
 	onKeysChanged   func([]ChangedKey)
-	getBucket       func(bucketID uint32) *protocol.Bucket
+	getBucket       func(bucketID protocol.BucketID) *protocol.Bucket
 	cachedRowCount  int
 	published       atomic.Pointer[Stats]
 	rows            atomic.Pointer[rowCache]
@@ -85,10 +85,10 @@ type Shard struct {
 
 	// The remaining fields cache rows, and include entries that are not yet published.
 	state   *row.State
-	buckets map[uint32]*row.Bucket
+	buckets map[protocol.BucketID]*row.Bucket
 	// stats shares its maps with published, so they are copied before a change.
 	stats                  Stats
-	deleteQueues           map[uint32]DeleteQueue
+	deleteQueues           map[protocol.DiskID]DeleteQueue
 	hasDeleteQueuesChanged bool
 	recentAttempts         recentIDs
 	recentWrites           recentIDs
@@ -99,7 +99,7 @@ type Shard struct {
 }
 
 // New returns a shard that is ready for Load.
-func New(groupID uint32, options Options) *Shard {
+func New(groupID protocol.GroupID, options Options) *Shard {
 	s := &Shard{
 		id: groupID, keyPrefix: options.KeyPrefix, cachedRowCount: options.CachedRowCount,
 		onKeysChanged: options.OnKeysChanged, getBucket: options.GetBucket,
@@ -164,7 +164,7 @@ type transaction struct {
 	command *protocol.Command
 	result  *protocol.CommandResult
 	// deletes holds, per disk, the concatenated IDs of the fragments that the entry queued for deletion.
-	deletes map[uint32][]byte
+	deletes map[protocol.DiskID][]byte
 	// indexRowCount makes the keys of the entry's index rows distinct. indexRowBuffer is reused for their values.
 	indexRowCount  uint32
 	indexRowBuffer []byte

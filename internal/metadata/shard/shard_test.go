@@ -109,7 +109,7 @@ func TestSealOrdersGenerationsAndAbortsUploads(t *testing.T) {
 func TestFencedDiskAcceptsNoNewFragment(t *testing.T) {
 	r := newReplica(t)
 	stripe, _ := r.putObject("key")
-	r.requireSuccess(newCommand("", &protocol.FenceDisks{DrainingDiskIds: []uint32{1, 4}}))
+	r.requireSuccess(newCommand("", &protocol.FenceDisks{DrainingDiskIds: []protocol.DiskID{1, 4}}))
 	r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, r.newPut("key"))
 	r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, r.newReplace(stripe, 4))
 	r.applyTick(0)
@@ -117,10 +117,10 @@ func TestFencedDiskAcceptsNoNewFragment(t *testing.T) {
 	r.requireSuccess(r.newReplace(stripe, 5))
 	records, _, err := r.shard.ScanStripes(r.db, nil, 10)
 	require.NoError(t, err)
-	require.Equal(t, []uint32{1}, records[0].RetiredDiskIDs)
+	require.Equal(t, []protocol.DiskID{1}, records[0].RetiredDiskIDs)
 	r.advanceTime(pastLeaseMs)
 	require.Len(t, r.shard.GetStats().DeleteQueues, 1)
-	r.requireSuccess(newCommand("", &protocol.FenceDisks{RemovedDiskIds: []uint32{1}}))
+	r.requireSuccess(newCommand("", &protocol.FenceDisks{RemovedDiskIds: []protocol.DiskID{1}}))
 	require.Empty(t, r.shard.GetStats().DeleteQueues)
 }
 

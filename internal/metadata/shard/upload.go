@@ -6,7 +6,7 @@ import (
 )
 
 // getUpload returns an open upload, or nil.
-func (r *reader) getUpload(bucketID uint32, key string, uploadID []byte) *row.Upload {
+func (r *reader) getUpload(bucketID protocol.BucketID, key string, uploadID []byte) *row.Upload {
 	upload := &row.Upload{}
 	if !r.getRow(r.makeUploadKey(bucketID, key, uploadID), upload) {
 		return nil
@@ -35,7 +35,7 @@ func (t *transaction) openUpload(uploadID []byte) (*row.Upload, *protocol.Error)
 	return upload, nil
 }
 
-func (t *transaction) saveUpload(bucketID uint32, upload *row.Upload) {
+func (t *transaction) saveUpload(bucketID protocol.BucketID, upload *row.Upload) {
 	t.setRow(t.makeUploadKey(bucketID, upload.Upload.Key, upload.Upload.UploadId), upload)
 }
 
@@ -45,7 +45,7 @@ func (t *transaction) renewUpload(upload *row.Upload) {
 	t.saveUpload(t.command.BucketId, upload)
 }
 
-func (t *transaction) makeClosedUploadKey(bucketID uint32, key string, uploadID []byte) rowKey {
+func (t *transaction) makeClosedUploadKey(bucketID protocol.BucketID, key string, uploadID []byte) rowKey {
 	return t.makeKey(tableClosedUploads).addBytes(uploadID).addScope(bucketID, key)
 }
 
@@ -110,13 +110,13 @@ func (t *transaction) applyAbortUpload(abort *protocol.AbortUpload) *protocol.Er
 	return newUploadNotFoundError(abort.UploadId)
 }
 
-func (t *transaction) abortUpload(bucketID uint32, upload *row.Upload) {
+func (t *transaction) abortUpload(bucketID protocol.BucketID, upload *row.Upload) {
 	t.closeUpload(bucketID, upload.Upload, &row.ClosedUpload{IsAborted: true})
 	t.queueRelease(upload.ContentId, nil)
 }
 
 // closeUpload removes an upload's row and prevents its re-creation.
-func (t *transaction) closeUpload(bucketID uint32, upload *protocol.Upload, closed *row.ClosedUpload) {
+func (t *transaction) closeUpload(bucketID protocol.BucketID, upload *protocol.Upload, closed *row.ClosedUpload) {
 	t.deleteRow(t.makeUploadKey(bucketID, upload.Key, upload.UploadId))
 	if decodeUnixMilli(upload.UploadId) >= t.state.HorizonUnixMs {
 		t.setRow(t.makeClosedUploadKey(bucketID, upload.Key, upload.UploadId), closed)

@@ -37,12 +37,12 @@ func newTestStatus(storageCount, metadataCount int, shardCount uint32) *protocol
 	const disksPerServer = 3
 	for index := range storageCount {
 		name := fmt.Sprint("storage-", index+1)
-		node := &protocol.Node{Id: uint32(len(status.Map.Nodes) + 1), Name: name, Machine: name, Role: protocol.Role_ROLE_STORAGE, Address: name + ":7400", Rack: fmt.Sprint("rack-", index/20+1)}
+		node := &protocol.Node{Id: protocol.NodeID(len(status.Map.Nodes) + 1), Name: name, Machine: name, Role: protocol.Role_ROLE_STORAGE, Address: name + ":7400", Rack: fmt.Sprint("rack-", index/20+1)}
 		status.Map.Nodes, status.Nodes = append(status.Map.Nodes, node), append(status.Nodes, &protocol.NodeStatus{NodeId: node.Id, HeartbeatAgeMs: 700_000})
 		for diskIndex := range disksPerServer {
 			storedBytes := uint64(6+index%7) * tebibyte
 			status.Map.Disks = append(status.Map.Disks, &protocol.Disk{
-				Id: uint32(len(status.Map.Disks) + 1), NodeId: node.Id, Path: fmt.Sprint("/mnt/disk", diskIndex), CapacityBytes: 16 * tebibyte, FreeBytes: 16*tebibyte - storedBytes, StoredBytes: storedBytes,
+				Id: protocol.DiskID(len(status.Map.Disks) + 1), NodeId: node.Id, Path: fmt.Sprint("/mnt/disk", diskIndex), CapacityBytes: 16 * tebibyte, FreeBytes: 16*tebibyte - storedBytes, StoredBytes: storedBytes,
 			})
 		}
 	}
@@ -56,7 +56,7 @@ func newTestStatus(storageCount, metadataCount int, shardCount uint32) *protocol
 	for _, group := range status.Map.Groups {
 		repair := &protocol.RepairReport{DegradedStripeCount: 410, RepairedFragmentCount: 900, RepairedBytes: 900 << 20}
 		if group.Id%3 == 0 {
-			repair.DrainedDiskIds = []uint32{disksPerServer + 1}
+			repair.DrainedDiskIds = []protocol.DiskID{disksPerServer + 1}
 		}
 		status.Groups = append(status.Groups, &protocol.GroupStatus{
 			GroupId: group.Id, LeaderNodeId: group.PreferredLeaderNodeId, Report: &protocol.GroupReport{ObjectCount: 1_000_000, ObjectBytes: 3 * tebibyte, QueuedDeleteCount: 17, Repair: repair},

@@ -114,7 +114,7 @@ func buildPage(status *admin.Status, keys []*protocol.AccessKey) *page {
 		UsedRatio:   admin.ComputeUsedRatio(status.Capacity.TotalBytes, status.Capacity.FreeBytes),
 		Plots:       buildPlots(status.Details.History),
 	}
-	racks, servers := map[string]*rack{}, map[uint32]*server{}
+	racks, servers := map[string]*rack{}, map[protocol.NodeID]*server{}
 	for _, node := range status.Nodes {
 		entry := &server{NodeStatus: node, Condition: classifyNode(node), Hue: computeHue(node.ID)}
 		if status.IsPartial && (node.Role == "gateway") {
@@ -163,7 +163,7 @@ func buildPage(status *admin.Status, keys []*protocol.AccessKey) *page {
 
 // computeHue returns a hue from green to violet, since red and amber mark faults. Steps of the golden
 // ratio keep successive hues far apart, for any number of servers.
-func computeHue(nodeID uint32) int { return 110 + (105*int(nodeID))%171 }
+func computeHue(nodeID protocol.NodeID) int { return 110 + (105*int(nodeID))%171 }
 
 func classifyNode(node admin.NodeStatus) string {
 	switch {

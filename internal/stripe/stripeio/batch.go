@@ -23,11 +23,12 @@ const (
 
 // call is one request for one fragment.
 type call struct {
-	fragmentIndex  int
-	diskID, nodeID uint32
-	fragmentID     protocol.FragmentID
-	startedAt      time.Time
-	pending        *rpc.Pending
+	fragmentIndex int
+	diskID        protocol.DiskID
+	nodeID        protocol.NodeID
+	fragmentID    protocol.FragmentID
+	startedAt     time.Time
+	pending       *rpc.Pending
 	// isInFlight holds until wait has returned the call.
 	isInFlight bool
 	// hedgeCost is the number of requests that were sent to hedge this one.

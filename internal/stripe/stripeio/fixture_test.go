@@ -49,7 +49,7 @@ type fixture struct {
 }
 
 type copyID struct {
-	diskID     uint32
+	diskID     protocol.DiskID
 	fragmentID protocol.FragmentID
 }
 
@@ -58,7 +58,7 @@ type storedFragment struct {
 	readCount   int
 }
 
-func getHostName(nodeID uint32) string { return fmt.Sprint("server", nodeID) }
+func getHostName(nodeID protocol.NodeID) string { return fmt.Sprint("server", nodeID) }
 
 func runWithServers(t *testing.T, test func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -68,10 +68,10 @@ func runWithServers(t *testing.T, test func(f *fixture)) {
 			Settings: &protocol.Settings{Epoch: 1, ShardCount: 1, DataFragmentCount: 4, ParityFragmentCount: 2, MinFragmentBytes: 32 << 10},
 			Groups:   []*protocol.Group{{Epoch: 1, Replicas: []*protocol.Replica{{Id: protocol.NewReplicaID(metadataNodeID, 1)}}}},
 		}
-		for id := uint32(1); id <= metadataNodeID; id++ {
+		for id := protocol.NodeID(1); id <= metadataNodeID; id++ {
 			clusterMap.Nodes = append(clusterMap.Nodes, &protocol.Node{Epoch: 1, Id: id, Name: getHostName(id), Address: getHostName(id) + ":1"})
 			if id != metadataNodeID {
-				clusterMap.Disks = append(clusterMap.Disks, &protocol.Disk{Epoch: 1, Id: id, NodeId: id})
+				clusterMap.Disks = append(clusterMap.Disks, &protocol.Disk{Epoch: 1, Id: protocol.DiskID(id), NodeId: id})
 				f.latencies[id] = normalLatency
 			}
 			f.startServer(id)
@@ -86,7 +86,7 @@ func runWithServers(t *testing.T, test func(f *fixture)) {
 	})
 }
 
-func (f *fixture) startServer(id uint32) {
+func (f *fixture) startServer(id protocol.NodeID) {
 	server := rpc.NewServer(rpc.ServerOptions{ClusterID: "test", GetSecrets: func(context.Context, string) ([]string, error) { return []string{"secret"}, nil }})
 	rpc.Handle(server, protocol.Method_WRITE_FRAGMENT, rpc.AccessKey, func(ctx context.Context, call *rpc.Call, request *protocol.WriteFragmentRequest) (rpc.Message, error) {
 		return nil, f.serveRequest(ctx, id, func() error {
@@ -127,7 +127,7 @@ func (f *fixture) startServer(id uint32) {
 	f.t.Cleanup(func() { server.Close() })
 }
 
-func (f *fixture) serveRequest(ctx context.Context, id uint32, serve func() error) (err error) {
+func (f *fixture) serveRequest(ctx context.Context, id protocol.NodeID, serve func() error) (err error) {
 	var latency time.Duration
 	f.update(func() {
 		f.requestCount, latency, err = f.requestCount+1, f.latencies[id], f.failures[id]

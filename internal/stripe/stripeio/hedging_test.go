@@ -37,11 +37,11 @@ func TestTwoSlowServersOfEightAreAvoided(t *testing.T) {
 
 		f.setLatencies(normalLatency)
 		time.Sleep(time.Minute)
-		var diskIDs []uint32
+		var diskIDs []protocol.DiskID
 		for _, stripe := range f.warmUp() {
 			diskIDs = append(diskIDs, stripe.DiskIds...)
 		}
-		require.Subset(f.t, diskIDs, []uint32{1, 2}, "the recovered servers receive no writes")
+		require.Subset(f.t, diskIDs, []protocol.DiskID{1, 2}, "the recovered servers receive no writes")
 	})
 }
 

@@ -42,7 +42,7 @@ type staging struct {
 	clientKeyID string
 
 	// failedDiskIDs are not tried again before the next backoff.
-	failedDiskIDs []uint32
+	failedDiskIDs []protocol.DiskID
 	// isOverBudget means that a write failed with OVERLOADED, and that its replacement must wait for a backoff.
 	isOverBudget bool
 	refusalCount int
@@ -70,7 +70,7 @@ func (t *Transfer) Stage(ctx context.Context, attemptID protocol.AttemptID, data
 		AttemptId:         attemptID[:],
 		Size:              uint32(len(data)),
 		DataFragmentCount: uint32(dataCount),
-		DiskIds:           make([]uint32, len(fragments)),
+		DiskIds:           make([]protocol.DiskID, len(fragments)),
 		Checksums:         make([]uint64, len(fragments)),
 	}
 	s.tables = tables
@@ -163,7 +163,7 @@ func (s *staging) recordCall(completed *call) {
 }
 
 // avoidClassOf follows a DISK_FULL. The map's free space is then stale, perhaps for the whole class of the disk.
-func (s *staging) avoidClassOf(fullDiskID uint32) {
+func (s *staging) avoidClassOf(fullDiskID protocol.DiskID) {
 	switch s.transfer.router.View().Disk(fullDiskID).GetClass() {
 	case placement.Flash:
 		s.class = placement.HardDisk
@@ -177,7 +177,7 @@ func (s *staging) avoidClassOf(fullDiskID uint32) {
 func (s *staging) startUnassigned() error {
 	pickers := s.transfer.getPickers()
 	if len(s.calls) == 0 {
-		diskIDs, _ := pickers.primary.PreferClass(s.class).Pick(len(s.fragments), nil, func(diskID uint32) bool {
+		diskIDs, _ := pickers.primary.PreferClass(s.class).Pick(len(s.fragments), nil, func(diskID protocol.DiskID) bool {
 			return s.transfer.getHealth(pickers.view, s.tracker, diskID) == down
 		})
 		s.replaceSlowDisks(pickers, diskIDs, nil)
@@ -215,8 +215,8 @@ func (s *staging) scheduleRetry(cause error) error {
 
 // pickDisk returns a disk for one fragment that is as healthy as possible, and no
 // worse than worstHealth. The placement rule holds whichever writes in flight win.
-func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth health) (uint32, error) {
-	keptDiskIDs := slices.DeleteFunc(slices.Clone(s.stripe.DiskIds), func(diskID uint32) bool { return diskID == 0 })
+func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth health) (protocol.DiskID, error) {
+	keptDiskIDs := slices.DeleteFunc(slices.Clone(s.stripe.DiskIds), func(diskID protocol.DiskID) bool { return diskID == 0 })
 	for _, call := range s.calls {
 		if call.isInFlight && call.fragmentIndex != fragmentIndex && s.stripe.DiskIds[call.fragmentIndex] == 0 {
 			keptDiskIDs = append(keptDiskIDs, call.diskID)
@@ -227,7 +227,7 @@ func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth heal
 		if allowedHealth == down {
 			picker = pickers.fallback
 		}
-		diskIDs, err := picker.PreferClass(s.class).Pick(1, keptDiskIDs, func(diskID uint32) bool {
+		diskIDs, err := picker.PreferClass(s.class).Pick(1, keptDiskIDs, func(diskID protocol.DiskID) bool {
 			return !s.isUsable(pickers, diskID, allowedHealth)
 		})
 		if err == nil {
@@ -241,7 +241,7 @@ func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth heal
 }
 
 // isUsable excludes the disks that have failed this stripe, and the servers that have yet to answer for it.
-func (s *staging) isUsable(pickers *pickers, diskID uint32, worstHealth health) bool {
+func (s *staging) isUsable(pickers *pickers, diskID protocol.DiskID, worstHealth health) bool {
 	nodeID := pickers.view.NodeByDisk(diskID).Id
 	isBusy := slices.ContainsFunc(s.calls, func(c *call) bool { return c.isInFlight && c.nodeID == nodeID })
 	if isBusy || slices.Contains(s.failedDiskIDs, diskID) {
@@ -251,8 +251,8 @@ func (s *staging) isUsable(pickers *pickers, diskID uint32, worstHealth health) 
 }
 
 // replaceSlowDisks replaces each of diskIDs that is on a slow server, unless that narrows the spread over racks.
-func (s *staging) replaceSlowDisks(pickers *pickers, diskIDs, keptDiskIDs []uint32) {
-	isExcluded := func(diskID uint32) bool { return !s.isUsable(pickers, diskID, healthy) }
+func (s *staging) replaceSlowDisks(pickers *pickers, diskIDs, keptDiskIDs []protocol.DiskID) {
+	isExcluded := func(diskID protocol.DiskID) bool { return !s.isUsable(pickers, diskID, healthy) }
 	for index, diskID := range diskIDs {
 		if s.transfer.getHealth(pickers.view, s.tracker, diskID) != slow {
 			continue
@@ -296,7 +296,7 @@ func (s *staging) hedgeStragglers() {
 	}
 }
 
-func (s *staging) startWrite(pickers *pickers, fragmentIndex int, diskID uint32) {
+func (s *staging) startWrite(pickers *pickers, fragmentIndex int, diskID protocol.DiskID) {
 	attemptID := protocol.AttemptID(s.stripe.AttemptId)
 	write := &call{fragmentIndex: fragmentIndex, diskID: diskID, fragmentID: protocol.NewFragmentID(attemptID, fragmentIndex)}
 	s.start(pickers.view, write, rpc.Request{

@@ -38,7 +38,7 @@ func TestStageReplacesFailedServers(t *testing.T) {
 			f.update(func() { f.failures[2] = protocol.Errorf(code, "injected") })
 			for range 20 {
 				stripe, _ := f.stageData(1 << 18)
-				require.ElementsMatch(f.t, []uint32{3, 4, 5, 6, 7, 8}, stripe.DiskIds, code)
+				require.ElementsMatch(f.t, []protocol.DiskID{3, 4, 5, 6, 7, 8}, stripe.DiskIds, code)
 			}
 		})
 	}
@@ -248,8 +248,8 @@ func TestReadDecodesAroundEveryKindOfDamageAndReportsIt(t *testing.T) {
 func TestReadFragmentsRebuildsDataAndParity(t *testing.T) {
 	runWithServers(t, func(f *fixture) {
 		stripe, _ := f.stageData(1<<20 + 3)
-		f.network.Crash(getHostName(stripe.DiskIds[1]))
-		f.network.PowerOff(getHostName(stripe.DiskIds[5]))
+		f.network.Crash(getHostName(protocol.NodeID(stripe.DiskIds[1])))
+		f.network.PowerOff(getHostName(protocol.NodeID(stripe.DiskIds[5])))
 		indexes := []int{5, 2, 1}
 		fragments, err := f.transfer.ReadFragments(f.t.Context(), stripe, indexes)
 		require.NoError(f.t, err)

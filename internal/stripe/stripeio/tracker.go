@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"sync"
 	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // journal/hedging.md gives the reasons for these values.
@@ -29,14 +31,14 @@ type tracker struct {
 
 	mutex            sync.Mutex
 	latencies        [sizeClassCount]latencyWindow
-	slownessByNodeID map[uint32]slownessAverage
+	slownessByNodeID map[protocol.NodeID]slownessAverage
 }
 
 func newTracker(minHedgeDelay time.Duration) tracker {
 	return tracker{
 		minHedgeDelay:    minHedgeDelay,
 		budget:           budget{available: make(chan struct{}, 1)},
-		slownessByNodeID: map[uint32]slownessAverage{},
+		slownessByNodeID: map[protocol.NodeID]slownessAverage{},
 	}
 }
 
@@ -106,7 +108,7 @@ func getLatencyRange(calls []*call) (minLatency, maxLatency time.Duration) {
 }
 
 // getHealth returns healthy or slow.
-func (t *tracker) getHealth(nodeID uint32) health {
+func (t *tracker) getHealth(nodeID protocol.NodeID) health {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.slownessByNodeID[nodeID].isSlow() {
@@ -116,7 +118,7 @@ func (t *tracker) getHealth(nodeID uint32) health {
 }
 
 // considerServer returns the slowness of a server that an operation could use, and decays it.
-func (t *tracker) considerServer(nodeID uint32) float64 {
+func (t *tracker) considerServer(nodeID protocol.NodeID) float64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	average := t.slownessByNodeID[nodeID]
@@ -127,7 +129,7 @@ func (t *tracker) considerServer(nodeID uint32) float64 {
 
 // considerSlowServer is considerServer for a write. It reports whether this write should probe the server, which
 // stays slow for the others until the probe has ended.
-func (t *tracker) considerSlowServer(nodeID uint32) (isProbe bool) {
+func (t *tracker) considerSlowServer(nodeID protocol.NodeID) (isProbe bool) {
 	slowness := t.considerServer(nodeID)
 	if slowness > slownessThreshold {
 		return false

@@ -105,7 +105,7 @@ const (
 	down
 )
 
-func (t *Transfer) getHealth(view *clustermap.View, tracker *tracker, diskID uint32) health {
+func (t *Transfer) getHealth(view *clustermap.View, tracker *tracker, diskID protocol.DiskID) health {
 	disk := view.Disk(diskID)
 	if disk == nil || disk.IsOffline || disk.State == protocol.State_STATE_LOST {
 		return down

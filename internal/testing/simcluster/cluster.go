@@ -22,6 +22,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/config/inventory"
 	"github.com/curlew-genomics/cpstore/internal/node"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simnet"
 )
 
@@ -203,7 +204,7 @@ func (c *Cluster) GetStatus() (*admin.Status, error) {
 }
 
 // GetLeader returns the node that last reported leading a shard or the control group.
-func (c *Cluster) GetLeader(groupID uint32) *Node {
+func (c *Cluster) GetLeader(groupID protocol.GroupID) *Node {
 	var name string
 	c.WaitUntil(readinessTimeout, func() error {
 		status, err := c.GetStatus()

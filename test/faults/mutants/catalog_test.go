@@ -190,7 +190,7 @@ var mutants = []mutant{
 			{"internal/metadata/shard/refused.go", "if t.getRevision() < protocol.Revision1 {", "if true {"},
 			{
 				"internal/storage/collector.go",
-				"now := c.store.GetUptime()", "now := c.store.GetUptime(); counts := map[uint32]uint32{}",
+				"now := c.store.GetUptime()", "now := c.store.GetUptime(); counts := map[protocol.ShardID]uint32{}",
 			},
 			{"internal/storage/collector.go", "age := now.Sub(fragment.Since)", `age := now.Sub(fragment.Since)
 				shardID := r.getShardID(fragment.ID)

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"hash/crc32"
 	"math"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // ErrMalformed reports a field that is truncated or out of range.
@@ -61,13 +63,13 @@ func (d *Decoder) ReadUint() uint64 {
 }
 
 // ReadUint32 reads a varint that must fit in 32 bits.
-func (d *Decoder) ReadUint32() uint32 {
+func (d *Decoder) ReadUint32() protocol.GroupID {
 	value := d.ReadUint()
 	if value > math.MaxUint32 {
 		d.Fail()
 		return 0
 	}
-	return uint32(value)
+	return protocol.GroupID(value)
 }
 
 // ReadCount reads the number of following elements, each of at least minElementBytes.

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // ErrCorrupt reports that data which was synced is damaged or missing.
@@ -37,7 +38,7 @@ type Options struct {
 
 // Replica identifies one replica of one group.
 type Replica struct {
-	GroupID   uint32
+	GroupID   protocol.GroupID
 	ReplicaID uint64
 }
 
@@ -51,7 +52,7 @@ type segment struct {
 // Log is the shared log.
 type Log struct {
 	options  Options
-	groups   map[uint32]*Group
+	groups   map[protocol.GroupID]*Group
 	removed  map[Replica]bool
 	witness  map[uint64]uint64
 	segments []*segment // live, oldest first
@@ -73,7 +74,7 @@ type Log struct {
 }
 
 // Groups returns the groups by ID. The caller must not modify the map.
-func (l *Log) Groups() map[uint32]*Group { return l.groups }
+func (l *Log) Groups() map[protocol.GroupID]*Group { return l.groups }
 
 // RemovedReplicas returns every replica that was ever removed. The caller must not modify the map.
 func (l *Log) RemovedReplicas() map[Replica]bool { return l.removed }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 func makeOptions(fs vfs.FS) Options {
@@ -50,7 +51,7 @@ type groupModel struct {
 	appliedIndex, lastIndex uint64
 }
 
-type logModel map[uint32]groupModel
+type logModel map[protocol.GroupID]groupModel
 
 func (m logModel) clone() logModel {
 	cloned := logModel{}
@@ -87,7 +88,7 @@ func requireModel(t *testing.T, model logModel, log *Log) {
 
 // changeRandomly makes one change to both log and model.
 func changeRandomly(t *testing.T, random *rand.Rand, log *Log, model logModel) {
-	groupID := random.Uint32N(3)
+	groupID := protocol.GroupID(random.Uint32N(3))
 	group, expected := log.Groups()[groupID], model[groupID]
 	switch action := random.IntN(40); {
 	case group == nil:
@@ -251,7 +252,7 @@ func FuzzReplayFrame(f *testing.F) {
 	f.Add(slices.Concat(descriptor, codec.AppendUints(nil, recordEntries, 1, 5, 1, 1, 0, 1, 9, recordHardState, 1, 1, 1, 1)))
 	f.Add(slices.Concat(descriptor, codec.AppendUints(nil, recordReset, 1, recordRemoval, 1, 1, recordWitness, 2, 2)))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		log := &Log{groups: map[uint32]*Group{}, removed: map[Replica]bool{}, witness: map[uint64]uint64{}}
+		log := &Log{groups: map[protocol.GroupID]*Group{}, removed: map[Replica]bool{}, witness: map[uint64]uint64{}}
 		if log.replayFrame(storedFrame{payload: payload}) != nil {
 			return
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 type storedFrame struct {
@@ -24,7 +25,7 @@ type storedFrame struct {
 func Open(options Options) (*Log, error) {
 	l := &Log{
 		options: options, writer: segmentWriter{options: options}, mustRotate: true, syncedFirstSegment: 1,
-		groups: map[uint32]*Group{}, removed: map[Replica]bool{}, witness: map[uint64]uint64{},
+		groups: map[protocol.GroupID]*Group{}, removed: map[Replica]bool{}, witness: map[uint64]uint64{},
 	}
 	if err := l.recoverSegments(); err != nil {
 		return nil, fmt.Errorf("open Raft log %s: %w", options.Directory, err)
@@ -152,7 +153,7 @@ func (l *Log) replayFrame(frame storedFrame) error {
 			l.witness[storeID] = syncCount
 			continue
 		}
-		groupID := decoder.ReadUint32()
+		groupID := protocol.GroupID(decoder.ReadUint32())
 		group := l.groups[groupID]
 		switch {
 		case recordType == recordGroup:

@@ -829,7 +829,7 @@ func (x *Attempt) GetIndexedFragments() []*IndexedFragment {
 
 type IndexedFragment struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	DiskId uint32                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId protocol.DiskID        `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// Fingerprint.Hash.
 	Hash          uint32 `protobuf:"fixed32,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -866,7 +866,7 @@ func (*IndexedFragment) Descriptor() ([]byte, []int) {
 	return file_row_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *IndexedFragment) GetDiskId() uint32 {
+func (x *IndexedFragment) GetDiskId() protocol.DiskID {
 	if x != nil {
 		return x.DiskId
 	}
@@ -936,7 +936,7 @@ func (x *DiskAudit) GetIsSuspect() bool {
 type Copy struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FragmentId []byte                 `protobuf:"bytes,1,opt,name=fragment_id,json=fragmentId,proto3" json:"fragment_id,omitempty"`
-	DiskId     uint32                 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId     protocol.DiskID        `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// The log index of the replacement.
 	RetiredIndex  uint64 `protobuf:"varint,3,opt,name=retired_index,json=retiredIndex,proto3" json:"retired_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -980,7 +980,7 @@ func (x *Copy) GetFragmentId() []byte {
 	return nil
 }
 
-func (x *Copy) GetDiskId() uint32 {
+func (x *Copy) GetDiskId() protocol.DiskID {
 	if x != nil {
 		return x.DiskId
 	}
@@ -1260,7 +1260,7 @@ func (x *Part) GetLastActiveMs() uint64 {
 // Timer names an upload, one of its parts or, without upload_id, a bucket.
 type Timer struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	BucketId uint32                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	BucketId protocol.BucketID      `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Key      string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	UploadId []byte                 `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	PartId   []byte                 `protobuf:"bytes,4,opt,name=part_id,json=partId,proto3" json:"part_id,omitempty"`
@@ -1300,7 +1300,7 @@ func (*Timer) Descriptor() ([]byte, []int) {
 	return file_row_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *Timer) GetBucketId() uint32 {
+func (x *Timer) GetBucketId() protocol.BucketID {
 	if x != nil {
 		return x.BucketId
 	}

@@ -4706,7 +4706,7 @@ func (m *IndexedFragment) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskId |= uint32(b&0x7F) << shift
+				m.DiskId |= protocol.DiskID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4910,7 +4910,7 @@ func (m *Copy) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskId |= uint32(b&0x7F) << shift
+				m.DiskId |= protocol.DiskID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5557,7 +5557,7 @@ func (m *Timer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BucketId |= uint32(b&0x7F) << shift
+				m.BucketId |= protocol.BucketID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
