@@ -59,6 +59,8 @@ func TestRestartOfAbandonedGetReopensNoSession(t *testing.T) {
 		oldData := testutil.GenerateBytes(2 << 20)
 		f.put("/runs/key", oldData)
 		guarded := f.withReadWriteKey()
+		// The gateway must have cached the new key before its partition.
+		guarded.send("HEAD /runs", nil).requireOK()
 		gatewayName := f.cluster.ListNodes(config.RoleGateway)[0].Config.Name
 		for _, node := range f.cluster.ListNodes(config.RoleStorage) {
 			f.cluster.Network.Block(gatewayName, node.Config.Name)
