@@ -162,6 +162,7 @@ func (c *Client) proposeCommand(ctx context.Context, t target, command *protocol
 	command.BucketId, command.Key = t.bucketID, t.key
 	request, result := &protocol.ProposeRequest{ShardId: c.getShardID(t), Command: command}, &protocol.CommandResult{}
 	request.ReaderId = readsession.GetAccess(ctx).ReaderID
+	request.Caller = protocol.GetCaller(ctx)
 	request.ClientKeyId = admission.GetKeyID(ctx)
 	call := rpc.Request{Method: protocol.Method_PROPOSE, Message: request, Response: result}
 	call.CallLog = tracing.NewCallLog(ctx)

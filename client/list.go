@@ -75,6 +75,7 @@ func (c *Client) ListPage(ctx context.Context, bucket string, options ListOption
 			request := &protocol.ListObjectsRequest{
 				ShardIds: shardIDs, BucketId: bucketID, Prefix: options.Prefix, Start: start, Delimiter: options.Delimiter, Limit: uint32(limit),
 				ReaderId: access.ReaderID, ReadStep: access.Step, UsesListedSizes: access.UsesListedSizes,
+				Caller: protocol.GetCaller(ctx),
 			}
 			response := &protocol.ListObjectsResponse{}
 			_, err := c.router.Pool().Call(ctx, address, rpc.Request{Method: protocol.Method_LIST_OBJECTS, Message: request, Response: response})

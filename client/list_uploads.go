@@ -96,6 +96,7 @@ func (c *Client) ListUploads(ctx context.Context, bucket string, options ListUpl
 		uploads, isTruncated, err := mergeShardPages(ctx, c, bucketID, limit, compareUploads, func(ctx context.Context, address string, shardIDs []protocol.ShardID) (shardPage[*protocol.Upload], error) {
 			request := &protocol.ListUploadsRequest{
 				ShardIds: shardIDs, BucketId: bucketID, Prefix: options.Prefix, AfterKey: options.AfterKey, AfterUploadId: afterUploadID, Limit: uint32(limit),
+				Caller: protocol.GetCaller(ctx),
 			}
 			response := &protocol.ListUploadsResponse{}
 			_, err := c.router.Pool().Call(ctx, address, rpc.Request{Method: protocol.Method_LIST_UPLOADS, Message: request, Response: response})

@@ -66,6 +66,10 @@ func newOutcome(write *protocol.Write, outcome *protocol.Outcome) Outcome {
 	}
 }
 
+// errOverwriteDenied is a recorded outcome, unlike any other ErrPermissionDenied.
+var errOverwriteDenied = fmt.Errorf("%w: %w: the key exists, and a create grant allows no overwrite",
+	ErrPermissionDenied, ErrPreconditionFailed)
+
 // proposeWrite proposes a Commit or a Delete. Any outcome but a commit is an *Error with the write ID.
 func (c *Client) proposeWrite(ctx context.Context, operation string, t target, write *protocol.Write, command *protocol.Command) (Outcome, error) {
 	var result *protocol.CommandResult
@@ -89,6 +93,8 @@ func (c *Client) proposeWrite(ctx context.Context, operation string, t target, w
 		err = ErrWriteAborted
 	case outcome.Kind != OutcomePreconditionFailed:
 		err = fmt.Errorf("%w: the shard reported the outcome %s", ErrOutcomeUnknown, outcome.Kind)
+	case result.Outcome.LacksWriteGrant:
+		err = errOverwriteDenied
 	case result.Outcome.ViolatesImmutability:
 		err = c.newImmutableError(t)
 	case outcome.PreviousVersion == 0:

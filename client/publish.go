@@ -51,7 +51,7 @@ type publication struct {
 
 // Publish stores each file under directory as PREFIX/PATH, and then commits PREFIX/manifest.json.
 // Success means that the manifest lists exactly the directory's entries, and that each file is stored.
-// Repeating it resumes an interrupted call, and restores deleted objects. It needs read and write grants.
+// Repeating it resumes an interrupted call, and restores deleted objects. A create grant suffices.
 // The objects that it writes, including the manifest, are immutable; see PutOptions.IsImmutable.
 //
 // Before any upload, it refuses a directory without files, and lists all unsuitable entries in a *RunError.

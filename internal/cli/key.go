@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -36,27 +37,28 @@ func (a *application) newKeyCommand() *cobra.Command {
 }
 
 func (a *application) newKeyCreateCommand() *cobra.Command {
-	var readBuckets, writeBuckets []string
+	var readPaths, createPaths, writePaths []string
 	var isAdmin bool
 	var outputPath string
 	command := &cobra.Command{
 		Use:   "create NAME",
 		Short: "Create an access key for native and S3 clients",
-		Long:  "Create an access key. Its secret is shown once, or written to --output.",
-		Args:  cobra.ExactArgs(1),
+		Long: `Create an access key. Its secret is shown once, or written to --output.
+
+The BUCKET of a grant may be '*' for all buckets. A PREFIX ends at a slash: runs/seq1 covers runs/seq1/a
+but not runs/seq10/a. 'runs/seq1*' covers both.`,
+		Args: cobra.ExactArgs(1),
 		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, arguments []string) error {
 			// The configuration is renamed onto outputPath, which would replace a link, a FIFO or a device.
 			existing, err := os.Lstat(outputPath)
 			if err == nil && !existing.Mode().IsRegular() {
 				return newUsageError("--output %s exists and is not a regular file", outputPath)
 			}
-			var grants []admin.Grant
-			for _, bucket := range readBuckets {
-				grants = append(grants, admin.Grant{Bucket: bucket, CanRead: true})
-			}
-			for _, bucket := range writeBuckets {
-				grants = append(grants, admin.Grant{Bucket: bucket, CanWrite: true})
-			}
+			grants := slices.Concat(
+				parseGrants(readPaths, admin.Grant{CanRead: true}),
+				parseGrants(createPaths, admin.Grant{CanCreate: true}),
+				parseGrants(writePaths, admin.Grant{CanWrite: true}),
+			)
 			key, err := admin.CreateKey(ctx, router, arguments[0], isAdmin, grants)
 			if err != nil {
 				return err
@@ -77,13 +79,24 @@ func (a *application) newKeyCreateCommand() *cobra.Command {
 		}),
 	}
 	flags := command.Flags()
-	flags.StringArrayVar(&readBuckets, "read", nil, "grant reading and listing `BUCKET`, or '*' for all; repeatable")
-	flags.StringArrayVar(&writeBuckets, "write", nil,
-		"grant writing and deleting in `BUCKET`, or '*' for all; repeatable")
+	flags.StringArrayVar(&readPaths, "read", nil, "grant reading, listing and watching `BUCKET[/PREFIX]`; repeatable")
+	flags.StringArrayVar(&createPaths, "create", nil,
+		"grant reading and adding keys in `BUCKET[/PREFIX]`, but no overwrite or delete; repeatable")
+	flags.StringArrayVar(&writePaths, "write", nil,
+		"grant writing and deleting in `BUCKET[/PREFIX]`, but no reading; repeatable")
 	flags.BoolVar(&isAdmin, "admin", false, "grant everything, including changes to the cluster")
 	flags.StringVar(&outputPath, "output", "", "write a client configuration with the new key to `FILE`")
-	command.MarkFlagsOneRequired("read", "write", "admin")
+	command.MarkFlagsOneRequired("read", "create", "write", "admin")
 	return command
+}
+
+// parseGrants returns a copy of grant for each BUCKET[/PREFIX] in paths. The control group validates them.
+func parseGrants(paths []string, grant admin.Grant) (grants []admin.Grant) {
+	for _, path := range paths {
+		grant.Bucket, grant.Prefix, _ = strings.Cut(path, "/")
+		grants = append(grants, grant)
+	}
+	return grants
 }
 
 func (a *application) listKeys(ctx context.Context, router *routing.Router, _ []string) error {
@@ -101,8 +114,13 @@ func (a *application) listKeys(ctx context.Context, router *routing.Router, _ []
 		addRight(key.IsRevoked, "REVOKED")
 		addRight(key.IsAdmin, "admin")
 		for _, grant := range key.Grants {
-			addRight(grant.CanRead, "read:"+grant.Bucket)
-			addRight(grant.CanWrite, "write:"+grant.Bucket)
+			path := grant.Bucket
+			if grant.Prefix != "" {
+				path = quoteText(path + "/" + grant.Prefix)
+			}
+			addRight(grant.CanRead, "read:"+path)
+			addRight(grant.CanCreate, "create:"+path)
+			addRight(grant.CanWrite, "write:"+path)
 		}
 		if err := a.printResult(key, "%s  %-20s  %s", key.ID, quoteText(key.Name), strings.Join(rights, " ")); err != nil {
 			return err

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
@@ -120,19 +121,42 @@ func (c *call) findAccessKey() (*protocol.AccessKey, error) {
 var errInvalidAccessKey = apierror.InvalidAccessKeyID.Errorf("the access key does not exist or is revoked")
 
 // authorize checks the caller's grants, by bucket name, in the latest cached map.
-func (c *call) authorize(bucket string, permission clustermap.Permission) error {
-	if err := c.Router.View().AuthorizeName(c.authorization.AccessKey, bucket, permission); err != nil {
+func (c *call) authorize(bucket string, permission clustermap.Permission, target clustermap.Target) error {
+	_, err := c.Router.View().AuthorizeName(c.authorization.AccessKey, bucket, permission, target)
+	if err != nil {
 		return apierror.AccessDenied.Errorf("%v", err)
 	}
 	return nil
 }
 
-// authorizeAny passes a caller with either permission on bucket.
-func (c *call) authorizeAny(bucket string) error {
-	if c.authorize(bucket, clustermap.Write) == nil {
+// authorizeOperation checks operation.permission.
+func (c *call) authorizeOperation() error {
+	switch {
+	case c.operation.permission == 0:
 		return nil
+	case c.key == "":
+		return c.authorize(c.bucket, c.operation.permission, clustermap.RequireAnyKey(c.query.Get("prefix")))
 	}
-	return c.authorize(bucket, clustermap.Read)
+	return c.authorize(c.bucket, c.operation.permission, clustermap.RequireKey(c.key))
+}
+
+// authorizeAny passes a caller with any grant in bucket.
+func (c *call) authorizeAny(bucket string) error {
+	return c.authorize(bucket, clustermap.AnyPermission, clustermap.RequireAnyKey(""))
+}
+
+// authorizeBucketChange passes a caller that may create, configure and delete buckets.
+func (c *call) authorizeBucketChange() error {
+	return c.authorize(clustermap.AllBuckets, clustermap.Write, clustermap.RequireAllKeys(""))
+}
+
+// newCaller describes the client to the metadata servers, which apply its grants and name it in the audit log.
+func (c *call) newCaller() *protocol.Caller {
+	// A proxy may forward any text as the address.
+	const maxAddressBytes = 64
+	host := c.getClientHost()
+	address := strings.ToValidUTF8(host[:min(len(host), maxAddressBytes)], "?")
+	return &protocol.Caller{KeyId: c.authorization.AccessKey, Address: address}
 }
 
 // checkRevocation stops a transfer in progress. A key's grants never change, so only revocation matters.

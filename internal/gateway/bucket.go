@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
 
@@ -68,7 +67,7 @@ func (c *call) createBucket() error {
 	}
 	_, err := c.Client.GetBucket(c.ctx, c.bucket)
 	if errors.Is(err, client.ErrBucketNotFound) {
-		if err := c.authorize(clustermap.AllBuckets, clustermap.Write); err != nil {
+		if err := c.authorizeBucketChange(); err != nil {
 			return err
 		}
 		if nonHostNamePattern.MatchString(c.bucket) {
@@ -109,7 +108,7 @@ func (c *call) checkBucketConfiguration() error {
 }
 
 func (c *call) deleteBucket() error {
-	if err := c.authorize(clustermap.AllBuckets, clustermap.Write); err != nil {
+	if err := c.authorizeBucketChange(); err != nil {
 		return err
 	}
 	if err := c.Client.DeleteBucket(c.ctx, c.bucket); err != nil {

@@ -39,7 +39,7 @@ func (c *call) parseCopySource() (bucket, key string, err error) {
 	if err := validateResource(bucket, key); err != nil {
 		return "", "", err
 	}
-	return bucket, key, c.authorize(bucket, clustermap.Read)
+	return bucket, key, c.authorize(bucket, clustermap.Read, clustermap.RequireKey(key))
 }
 
 // openCopySource opens the source's current version, if it satisfies the x-amz-copy-source-if-* headers.

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -72,7 +71,7 @@ func (c *call) putCORS() error {
 func (c *call) deleteCORS() error { return c.setCORSRules(nil, http.StatusNoContent) }
 
 func (c *call) setCORSRules(rules []client.CORSRule, status int) error {
-	if err := c.authorize(clustermap.AllBuckets, clustermap.Write); err != nil {
+	if err := c.authorizeBucketChange(); err != nil {
 		return err
 	}
 	if err := c.Client.UpdateBucket(c.ctx, c.bucket, client.BucketUpdate{CORSRules: &rules}); err != nil {

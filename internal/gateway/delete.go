@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
 
@@ -144,6 +145,9 @@ func (c *call) deleteTarget(target deleteTarget, identity client.Identity) (err 
 		}
 	}
 	if err := c.checkRevocation(); err != nil {
+		return err
+	}
+	if err := c.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(target.Key)); err != nil {
 		return err
 	}
 	_, err = c.deleteKey(target.Key, options)

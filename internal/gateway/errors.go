@@ -30,6 +30,7 @@ var clientErrorCodes = []struct {
 	{client.ErrBucketNotFound, apierror.NoSuchBucket},
 	{client.ErrBucketExists, apierror.BucketAlreadyExists},
 	{client.ErrBucketNotEmpty, apierror.BucketNotEmpty},
+	{client.ErrPermissionDenied, apierror.AccessDenied},
 	{client.ErrPreconditionFailed, apierror.PreconditionFailed},
 	{client.ErrInvalidArgument, apierror.InvalidArgument},
 	{client.ErrInvalidRange, apierror.InvalidRange},

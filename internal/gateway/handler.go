@@ -24,6 +24,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/gateway/scheduler"
 	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // DefaultRegion is the region that the gateway reports. Requests may be signed for any region.
@@ -195,6 +196,7 @@ func (c *call) serve() error {
 		return err
 	}
 	c.ctx = admission.WithKeyID(c.ctx, c.authorization.AccessKey)
+	c.ctx = protocol.WithCaller(c.ctx, c.newCaller())
 	c.prepareTransfer()
 	mayIssueWrongIDs := c.mayIssueWrongIDs()
 	err := c.runOperation()
@@ -220,10 +222,8 @@ func (c *call) runOperation() error {
 	} else if c.key != "" {
 		return apierror.InvalidBucketName.Errorf("the bucket name is empty")
 	}
-	if c.operation.permission != "" {
-		if err := c.authorize(c.bucket, c.operation.permission); err != nil {
-			return err
-		}
+	if err := c.authorizeOperation(); err != nil {
+		return err
 	}
 	return c.operation.handle(c)
 }

@@ -25,7 +25,8 @@ type operation struct {
 	// subresource is the query parameter that selects the operation, if any.
 	subresource string
 	isCopy      bool
-	// permission is checked on the request's bucket. Where it is empty, handle authorizes the call.
+	// permission is checked on the request's key or, without one, on any key under its prefix parameter.
+	// handle must authorize whatever else it reads or changes, and the whole call if permission is 0.
 	permission clustermap.Permission
 	handle     func(*call) error
 	parameters []string
@@ -50,17 +51,17 @@ var (
 var operations = slices.Concat(objectOperations, listFixedOperations(), bucketOperations)
 
 var objectOperations = []operation{
-	{"UploadPartCopy", http.MethodPut, objectResource, "uploadId", true, clustermap.Write, (*call).copyPart,
+	{"UploadPartCopy", http.MethodPut, objectResource, "uploadId", true, clustermap.Create, (*call).copyPart,
 		[]string{"partNumber"}, slices.Concat(copySourceHeaders, []string{"X-Amz-Copy-Source-Range"})},
-	{"UploadPart", http.MethodPut, objectResource, "uploadId", false, clustermap.Write, (*call).uploadPart,
+	{"UploadPart", http.MethodPut, objectResource, "uploadId", false, clustermap.Create, (*call).uploadPart,
 		[]string{"partNumber"}, []string{"X-Amz-Checksum-Algorithm"}},
 	{"PutObjectTagging", http.MethodPut, objectResource, "tagging", false, clustermap.Write, (*call).putObjectTagging, versionParameter, nil},
-	{"PutObjectAcl", http.MethodPut, objectResource, "acl", false, clustermap.Write, (*call).putACL, versionParameter, nil},
-	{"CopyObject", http.MethodPut, objectResource, "", true, clustermap.Write, (*call).copyObject,
+	{"PutObjectAcl", http.MethodPut, objectResource, "acl", false, clustermap.Create, (*call).putACL, versionParameter, nil},
+	{"CopyObject", http.MethodPut, objectResource, "", true, clustermap.Create, (*call).copyObject,
 		nil, slices.Concat(writeHeaders, attributeHeaders, copySourceHeaders, []string{"X-Amz-Metadata-Directive", "X-Amz-Tagging-Directive"})},
-	{"PutObject", http.MethodPut, objectResource, "", false, clustermap.Write, (*call).putObject, nil, slices.Concat(writeHeaders, attributeHeaders)},
+	{"PutObject", http.MethodPut, objectResource, "", false, clustermap.Create, (*call).putObject, nil, slices.Concat(writeHeaders, attributeHeaders)},
 
-	{"ListParts", http.MethodGet, objectResource, "uploadId", false, clustermap.Write, (*call).listParts,
+	{"ListParts", http.MethodGet, objectResource, "uploadId", false, clustermap.Create, (*call).listParts,
 		[]string{"max-parts", "part-number-marker"}, nil},
 	{"GetObjectTagging", http.MethodGet, objectResource, "tagging", false, clustermap.Read, (*call).getObjectTagging, versionParameter, nil},
 	{"GetObjectAcl", http.MethodGet, objectResource, "acl", false, clustermap.Read, (*call).getACL, versionParameter, nil},
@@ -73,16 +74,16 @@ var objectOperations = []operation{
 	{"GetObject", http.MethodGet, objectResource, "", false, clustermap.Read, (*call).getObject, readParameters, readHeaders},
 	{"HeadObject", http.MethodHead, objectResource, "", false, clustermap.Read, (*call).headObject, readParameters, readHeaders},
 
-	{"AbortMultipartUpload", http.MethodDelete, objectResource, "uploadId", false, clustermap.Write, (*call).abortUpload, nil, nil},
+	{"AbortMultipartUpload", http.MethodDelete, objectResource, "uploadId", false, clustermap.Create, (*call).abortUpload, nil, nil},
 	{"DeleteObjectTagging", http.MethodDelete, objectResource, "tagging", false, clustermap.Write, (*call).deleteObjectTagging, versionParameter, nil},
 	{"DeleteObject", http.MethodDelete, objectResource, "", false, clustermap.Write, (*call).deleteObject,
 		versionParameter, []string{"If-Match", ifVersionHeader, writeIDHeader}},
 
-	{"CreateMultipartUpload", http.MethodPost, objectResource, "uploads", false, clustermap.Write, (*call).createUpload,
+	{"CreateMultipartUpload", http.MethodPost, objectResource, "uploads", false, clustermap.Create, (*call).createUpload,
 		nil, slices.Concat(attributeHeaders, []string{"X-Amz-Checksum-Type"})},
-	{"CompleteMultipartUpload", http.MethodPost, objectResource, "uploadId", false, clustermap.Write, (*call).completeUpload,
+	{"CompleteMultipartUpload", http.MethodPost, objectResource, "uploadId", false, clustermap.Create, (*call).completeUpload,
 		nil, slices.Concat(writeHeaders, []string{"X-Amz-Checksum-Type", "X-Amz-Mp-Object-Size"})},
-	{"PostObject", http.MethodPost, objectResource, "", false, clustermap.Write, (*call).postObject,
+	{"PostObject", http.MethodPost, objectResource, "", false, clustermap.Create, (*call).postObject,
 		nil, attributeHeaders},
 }
 
@@ -91,7 +92,7 @@ var bucketOperations = []operation{
 		[]string{"prefix", "delimiter", "max-keys", "encoding-type", "continuation-token", "start-after", "fetch-owner"}, nil},
 	{"ListObjectVersions", http.MethodGet, bucketResource, "versions", false, clustermap.Read, (*call).listObjectVersions,
 		[]string{"prefix", "delimiter", "max-keys", "encoding-type", "key-marker", "version-id-marker"}, nil},
-	{"ListMultipartUploads", http.MethodGet, bucketResource, "uploads", false, clustermap.Write, (*call).listUploads,
+	{"ListMultipartUploads", http.MethodGet, bucketResource, "uploads", false, clustermap.Create, (*call).listUploads,
 		[]string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}, nil},
 	{"GetBucketCors", http.MethodGet, bucketResource, "cors", false, clustermap.Read, (*call).getCORS, nil, nil},
 	{"PutBucketCors", http.MethodPut, bucketResource, "cors", false, clustermap.Write, (*call).putCORS, nil, nil},
@@ -100,13 +101,13 @@ var bucketOperations = []operation{
 	{"GetBucketAcl", http.MethodGet, bucketResource, "acl", false, clustermap.Read, (*call).getACL, nil, nil},
 	{"ListObjects", http.MethodGet, bucketResource, "", false, clustermap.Read, (*call).listObjects,
 		[]string{"prefix", "delimiter", "max-keys", "encoding-type", "marker"}, nil},
-	{"HeadBucket", http.MethodHead, bucketResource, "", false, "", (*call).headBucket, nil, nil},
+	{"HeadBucket", http.MethodHead, bucketResource, "", false, 0, (*call).headBucket, nil, nil},
 	{"PutBucketAcl", http.MethodPut, bucketResource, "acl", false, clustermap.Write, (*call).putACL, nil, nil},
-	{"CreateBucket", http.MethodPut, bucketResource, "", false, clustermap.Write, (*call).createBucket, nil, nil},
+	{"CreateBucket", http.MethodPut, bucketResource, "", false, clustermap.Create, (*call).createBucket, nil, nil},
 	{"DeleteBucket", http.MethodDelete, bucketResource, "", false, clustermap.Write, (*call).deleteBucket, nil, nil},
 	{"DeleteObjects", http.MethodPost, bucketResource, "delete", false, clustermap.Write, (*call).deleteObjects, nil, nil},
 
-	{"ListBuckets", http.MethodGet, serviceResource, "", false, "", (*call).listBuckets,
+	{"ListBuckets", http.MethodGet, serviceResource, "", false, 0, (*call).listBuckets,
 		[]string{"prefix", "max-buckets", "continuation-token"}, nil},
 }
 

@@ -84,7 +84,7 @@ func (c *call) findFirstResult(write repeatableWrite, tryErr error) (client.Obje
 		}
 	}
 	switch {
-	case outcome.Kind == client.OutcomePreconditionFailed:
+	case (outcome.Kind == client.OutcomePreconditionFailed) && (code != apierror.AccessDenied):
 		err := c.newOutcomeError(c.key, outcome, client.ErrPreconditionFailed)
 		return client.ObjectInfo{}, convertAbsentKey(err, write.condition)
 	case outcome.Kind != client.OutcomeCommitted:

@@ -10,7 +10,6 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
-	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -18,11 +17,27 @@ import (
 // maxListResponseBytes exceeds MaxListEntries entries with the longest key and ETag.
 const maxListResponseBytes = 2 << 20
 
-// beginListing checks a listing request and confirms its shards. It may reorder shardIDs.
-func (s *Server) beginListing(ctx context.Context, call *rpc.Call, bucketID protocol.BucketID, shardIDs []protocol.ShardID, limit uint32, keyFieldSizes ...int) ([]shardRead, []*protocol.Redirect, error) {
-	if err := s.authorizeBucket(s.options.Router.View(), call.KeyID(), bucketID, clustermap.Read); err != nil {
-		return nil, nil, err
-	}
+// listingRequest is a request for the keys under a prefix.
+type listingRequest interface {
+	GetCaller() *protocol.Caller
+	GetBucketId() protocol.BucketID
+	GetPrefix() string
+}
+
+// authorizeListing returns the keys that the response may show. It fails if none of them is under the prefix.
+func (s *Server) authorizeListing(
+	call *rpc.Call, request listingRequest, permission clustermap.Permission,
+) (clustermap.Scope, error) {
+	keyID := call.GetCaller(request.GetCaller()).KeyId
+	target := clustermap.RequireAnyKey(request.GetPrefix())
+	scope, err := s.authorizeBucket(s.options.Router.View(), keyID, request.GetBucketId(), permission, target)
+	return scope, convertCallerError(call, err)
+}
+
+// beginListing checks the limits of an authorized listing and confirms its shards. It may reorder shardIDs.
+func (s *Server) beginListing(
+	ctx context.Context, shardIDs []protocol.ShardID, limit uint32, keyFieldSizes ...int,
+) ([]shardRead, []*protocol.Redirect, error) {
 	// A bound that follows a key or a common prefix is longer than the key.
 	if size := slices.Max(keyFieldSizes); limit < 1 || size > 2*protocol.MaxKeyBytes {
 		return nil, nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
@@ -33,14 +48,18 @@ func (s *Server) beginListing(ctx context.Context, call *rpc.Call, bucketID prot
 }
 
 func (s *Server) handleListObjects(ctx context.Context, call *rpc.Call, request *protocol.ListObjectsRequest) (rpc.Message, error) {
-	reads, redirects, err := s.beginListing(ctx, call, request.BucketId, request.ShardIds, request.Limit,
+	scope, err := s.authorizeListing(call, request, clustermap.Read)
+	if err != nil {
+		return nil, err
+	}
+	reads, redirects, err := s.beginListing(ctx, request.ShardIds, request.Limit,
 		len(request.Prefix), len(request.Start), len(request.Delimiter))
 	if err != nil {
 		return nil, err
 	}
 	response := &protocol.ListObjectsResponse{Redirects: redirects}
 	err = s.listings.RunRequest(ctx, call, func(slot *admission.Slot) error {
-		return s.listObjects(reads, request, response, func() error { return slot.YieldIfDue(ctx) })
+		return s.listObjects(reads, scope, request, response, func() error { return slot.YieldIfDue(ctx) })
 	})
 	err = checkResults(reads, err)
 	if err == nil && request.ReaderId != 0 {
@@ -51,12 +70,13 @@ func (s *Server) handleListObjects(ctx context.Context, call *rpc.Call, request 
 
 // listObjects fills response. It calls yield between entries, and stops if that fails.
 func (s *Server) listObjects(
-	reads []shardRead, request *protocol.ListObjectsRequest, response *protocol.ListObjectsResponse, yield func() error,
+	reads []shardRead, scope clustermap.Scope, request *protocol.ListObjectsRequest,
+	response *protocol.ListObjectsResponse, yield func() error,
 ) (err error) {
-	var iterators []*shard.ObjectIterator
+	var iterators []*scopedIterator
 	for _, read := range reads {
-		var iterator *shard.ObjectIterator
-		iterator, err = read.machine.NewObjectIterator(s.host.DB(), request.BucketId, request.Prefix)
+		var iterator *scopedIterator
+		iterator, err = s.newScopedIterator(read.machine, request.BucketId, request.Prefix, scope)
 		if err != nil {
 			break
 		}
@@ -74,9 +94,9 @@ func (s *Server) listObjects(
 // mergeObjects returns the first entries of the merged iterators. It decodes only the objects that it returns,
 // and skips the keys under a common prefix with one seek per shard that has any.
 func mergeObjects(
-	iterators []*shard.ObjectIterator, request *protocol.ListObjectsRequest, yield func() error,
+	iterators []*scopedIterator, request *protocol.ListObjectsRequest, yield func() error,
 ) (entries []*protocol.ListEntry, isTruncated bool, err error) {
-	merged := iteratorHeap(slices.DeleteFunc(slices.Clone(iterators), func(iterator *shard.ObjectIterator) bool {
+	merged := iteratorHeap(slices.DeleteFunc(slices.Clone(iterators), func(iterator *scopedIterator) bool {
 		return !iterator.SeekGE(request.Start)
 	}))
 	heap.Init(&merged)
@@ -105,12 +125,12 @@ func mergeObjects(
 }
 
 // iteratorHeap is a min-heap of positioned iterators.
-type iteratorHeap []*shard.ObjectIterator
+type iteratorHeap []*scopedIterator
 
 func (h *iteratorHeap) Len() int           { return len(*h) }
 func (h *iteratorHeap) Less(i, j int) bool { return bytes.Compare((*h)[i].Key(), (*h)[j].Key()) < 0 }
 func (h *iteratorHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
-func (h *iteratorHeap) Push(iterator any)  { *h = append(*h, iterator.(*shard.ObjectIterator)) }
+func (h *iteratorHeap) Push(iterator any)  { *h = append(*h, iterator.(*scopedIterator)) }
 
 func (h *iteratorHeap) Pop() any {
 	last := (*h)[len(*h)-1]
@@ -128,25 +148,35 @@ func (h *iteratorHeap) reorderFirst(hasKey bool) {
 }
 
 func (s *Server) handleListUploads(ctx context.Context, call *rpc.Call, request *protocol.ListUploadsRequest) (rpc.Message, error) {
-	reads, redirects, err := s.beginListing(ctx, call, request.BucketId, request.ShardIds, request.Limit,
+	permission := clustermap.Read
+	if call.KeyID() == protocol.NodeKeyID {
+		// In S3, ListMultipartUploads belongs to writers.
+		permission = clustermap.Create
+	}
+	scope, err := s.authorizeListing(call, request, permission)
+	if err != nil {
+		return nil, err
+	}
+	reads, redirects, err := s.beginListing(ctx, request.ShardIds, request.Limit,
 		len(request.Prefix), len(request.AfterKey), len(request.AfterUploadId))
 	if err != nil {
 		return nil, err
 	}
 	response := &protocol.ListUploadsResponse{Redirects: redirects}
 	err = s.listings.RunRequest(ctx, call, func(slot *admission.Slot) error {
-		return s.listUploads(reads, request, response, func() error { return slot.YieldIfDue(ctx) })
+		return s.listUploads(reads, scope, request, response, func() error { return slot.YieldIfDue(ctx) })
 	})
 	return response, err
 }
 
 // listUploads is listObjects for uploads. It calls yield between shards.
 func (s *Server) listUploads(
-	reads []shardRead, request *protocol.ListUploadsRequest, response *protocol.ListUploadsResponse, yield func() error,
+	reads []shardRead, scope clustermap.Scope, request *protocol.ListUploadsRequest,
+	response *protocol.ListUploadsResponse, yield func() error,
 ) error {
 	limit := int(min(request.Limit, protocol.MaxListEntries))
 	for _, read := range reads {
-		page, err := read.machine.ListUploads(s.host.DB(), request)
+		page, err := read.machine.ListUploads(s.host.DB(), request, scope)
 		err = read.checkResult(err)
 		if err == nil {
 			err = yield()

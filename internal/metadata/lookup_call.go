@@ -58,7 +58,8 @@ func (s *Server) handleForwardedLookups(call *rpc.Call, request *protocol.Forwar
 	for _, forwarded := range request.Lookups {
 		state.lookups.forwardedCount.Add(uint64(forwarded.CallCount))
 		// The sender has checked the grant too, but its map may be older.
-		refusal := s.authorizeBucket(view, forwarded.KeyId, forwarded.Request.BucketId, clustermap.Read)
+		target := clustermap.RequireKey(forwarded.Request.Key)
+		_, refusal := s.authorizeBucket(view, forwarded.KeyId, forwarded.Request.BucketId, clustermap.Read, target)
 		c.addLookup(forwarded.Request, refusal)
 	}
 	s.forwarding.receivedBatchCount.Add(1)

@@ -14,27 +14,39 @@ import (
 
 // authorizeBucket checks a key's grant on a bucket that the map lists. The shard refuses a deleted bucket itself,
 // since a retried write must still reach its recorded outcome.
-func (s *Server) authorizeBucket(view *clustermap.View, keyID string, bucketID protocol.BucketID, permission clustermap.Permission) error {
-	if err := s.options.Router.Authorize(keyID, bucketID, permission); err != nil {
-		return err
+func (s *Server) authorizeBucket(
+	view *clustermap.View, keyID string, bucketID protocol.BucketID,
+	permission clustermap.Permission, target clustermap.Target,
+) (clustermap.Scope, error) {
+	scope, err := s.options.Router.Authorize(keyID, bucketID, permission, target)
+	if (err == nil) && (view.Bucket(bucketID) == nil) {
+		return clustermap.Scope{}, protocol.Errorf(protocol.Code_STALE_MAP,
+			"bucket ID %d is not in the cluster map at epoch %d", bucketID, view.Epoch())
 	}
-	if view.Bucket(bucketID) == nil {
-		return protocol.Errorf(protocol.Code_STALE_MAP, "bucket ID %d is not in the cluster map at epoch %d", bucketID, view.Epoch())
+	return scope, err
+}
+
+// convertCallerError returns the refusal of a call's Caller. A gateway would take UNAUTHENTICATED, which means that
+// its client's key is revoked, for a refusal of its own credential.
+func convertCallerError(call *rpc.Call, err error) error {
+	if (err != nil) && (call.KeyID() == protocol.NodeKeyID) && (protocol.GetCode(err) == protocol.Code_UNAUTHENTICATED) {
+		return protocol.Errorf(protocol.Code_PERMISSION_DENIED, "%v", err)
 	}
-	return nil
+	return err
 }
 
 // admitKey checks a request about one key, and returns the key's shard.
 func (s *Server) admitKey(call *rpc.Call, bucketID protocol.BucketID, key string, permission clustermap.Permission) (*shardState, error) {
-	if err := s.authorizeBucket(s.options.Router.View(), call.KeyID(), bucketID, permission); err != nil {
+	_, err := s.authorizeBucket(s.options.Router.View(), call.KeyID(), bucketID, permission, clustermap.RequireKey(key))
+	if err != nil {
 		return nil, err
 	}
 	return s.shards[s.computeShardID(bucketID, key)], protocol.ValidateKey(key)
 }
 
-// queryKey runs a linearizable query on the shard of a key. It needs the write grant, because its subject is a write.
+// queryKey runs a linearizable query on the shard of a key. It needs Create, because its subject is a write.
 func (s *Server) queryKey(ctx context.Context, call *rpc.Call, bucketID protocol.BucketID, key string, query func(*shard.Shard) (rpc.Message, error)) (rpc.Message, error) {
-	state, err := s.admitKey(call, bucketID, key, clustermap.Write)
+	state, err := s.admitKey(call, bucketID, key, clustermap.Create)
 	if err != nil {
 		return nil, err
 	}

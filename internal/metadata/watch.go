@@ -19,10 +19,12 @@ const maxWatchPageBytes = 128 << 10
 // watchQuery is one WATCH_OBJECTS request. It advances the request's positions in place, each together with the
 // events that it passes. docs/watch.md has the safety argument.
 type watchQuery struct {
-	server   *Server
-	call     *rpc.Call
-	request  *protocol.WatchObjectsRequest
-	filter   changelog.Filter
+	server  *Server
+	call    *rpc.Call
+	request *protocol.WatchObjectsRequest
+	filter  changelog.Filter
+	// scope holds the keys that the caller may read. checkAccess sets it.
+	scope    clustermap.Scope
 	response *protocol.WatchObjectsResponse
 	// remainingBytes is the unused part of maxWatchPageBytes.
 	remainingBytes int
@@ -57,9 +59,12 @@ func (s *Server) handleWatchObjects(
 func (q *watchQuery) checkAccess() error {
 	view := q.server.options.Router.View()
 	request := q.request
-	if err := q.server.authorizeBucket(view, q.call.KeyID(), request.BucketId, clustermap.Read); err != nil {
+	target := clustermap.RequireAnyKey(request.Prefix)
+	scope, err := q.server.authorizeBucket(view, q.call.KeyID(), request.BucketId, clustermap.Read, target)
+	if err != nil {
 		return err
 	}
+	q.scope = scope
 	bucket := view.Bucket(request.BucketId)
 	if bucket.IsDeleted || (bucket.GetLastDeletionEpoch() != request.DeletionEpoch) ||
 		(view.GetRecoveryEpoch() != request.RecoveryEpoch) {
@@ -204,7 +209,7 @@ func (q *watchQuery) readWindow(position *protocol.WatchPosition, window *change
 	changes := window.ListChanges(max(position.NextIndex, firstVersion))
 	for index := range changes {
 		change := &changes[index]
-		if !q.filter.MatchesChange(change) {
+		if !q.filter.MatchesChange(change) || !q.scope.ContainsKey(change.Key) {
 			continue
 		}
 		if q.remainingBytes <= 0 {

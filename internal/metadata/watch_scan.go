@@ -63,7 +63,7 @@ func (s *watchScan) scanShard(ctx context.Context, machine *shard.Shard, positio
 		return err
 	}
 	firstVersion = max(firstVersion, position.NextIndex)
-	iterator, err := machine.NewObjectIterator(s.server.host.DB(), s.filter.BucketID, s.filter.Prefix)
+	iterator, err := s.server.newScopedIterator(machine, s.filter.BucketID, s.filter.Prefix, s.scope)
 	if err != nil {
 		return err
 	}

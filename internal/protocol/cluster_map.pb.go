@@ -1537,9 +1537,12 @@ func (x *AccessKey) GetCreatedUnixMs() int64 {
 type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A bucket name, or "*" for every bucket.
-	Bucket        string `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	CanRead       bool   `protobuf:"varint,2,opt,name=can_read,json=canRead,proto3" json:"can_read,omitempty"`
-	CanWrite      bool   `protobuf:"varint,3,opt,name=can_write,json=canWrite,proto3" json:"can_write,omitempty"`
+	Bucket string `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// These two cover the whole bucket.
+	CanRead  bool `protobuf:"varint,2,opt,name=can_read,json=canRead,proto3" json:"can_read,omitempty"`
+	CanWrite bool `protobuf:"varint,3,opt,name=can_write,json=canWrite,proto3" json:"can_write,omitempty"`
+	// Excludes can_read and can_write, so a node of v0.2.0 takes the grant for an empty one. Needs Revision2.
+	PrefixGrant   *PrefixGrant `protobuf:"bytes,4,opt,name=prefix_grant,json=prefixGrant,proto3" json:"prefix_grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1595,6 +1598,84 @@ func (x *Grant) GetCanWrite() bool {
 	return false
 }
 
+func (x *Grant) GetPrefixGrant() *PrefixGrant {
+	if x != nil {
+		return x.PrefixGrant
+	}
+	return nil
+}
+
+type PrefixGrant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "" covers the bucket, "a/" the keys that begin with it, "a" those and the key "a",
+	// and "a*" every key that begins with "a".
+	Prefix   string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	CanRead  bool   `protobuf:"varint,2,opt,name=can_read,json=canRead,proto3" json:"can_read,omitempty"`
+	CanWrite bool   `protobuf:"varint,3,opt,name=can_write,json=canWrite,proto3" json:"can_write,omitempty"`
+	// Allows reading, and commits to absent keys.
+	CanCreate     bool `protobuf:"varint,4,opt,name=can_create,json=canCreate,proto3" json:"can_create,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrefixGrant) Reset() {
+	*x = PrefixGrant{}
+	mi := &file_cluster_map_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrefixGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrefixGrant) ProtoMessage() {}
+
+func (x *PrefixGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_map_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrefixGrant.ProtoReflect.Descriptor instead.
+func (*PrefixGrant) Descriptor() ([]byte, []int) {
+	return file_cluster_map_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PrefixGrant) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *PrefixGrant) GetCanRead() bool {
+	if x != nil {
+		return x.CanRead
+	}
+	return false
+}
+
+func (x *PrefixGrant) GetCanWrite() bool {
+	if x != nil {
+		return x.CanWrite
+	}
+	return false
+}
+
+func (x *PrefixGrant) GetCanCreate() bool {
+	if x != nil {
+		return x.CanCreate
+	}
+	return false
+}
+
 // WatchMapRequest returns the server's cached changes after known_epoch, as soon
 // as there are any, or an empty delta after wait_ms.
 type WatchMapRequest struct {
@@ -1607,7 +1688,7 @@ type WatchMapRequest struct {
 
 func (x *WatchMapRequest) Reset() {
 	*x = WatchMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[12]
+	mi := &file_cluster_map_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1700,7 @@ func (x *WatchMapRequest) String() string {
 func (*WatchMapRequest) ProtoMessage() {}
 
 func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[12]
+	mi := &file_cluster_map_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1713,7 @@ func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMapRequest.ProtoReflect.Descriptor instead.
 func (*WatchMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{12}
+	return file_cluster_map_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchMapRequest) GetKnownEpoch() uint64 {
@@ -1658,7 +1739,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[13]
+	mi := &file_cluster_map_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1751,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[13]
+	mi := &file_cluster_map_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1764,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{13}
+	return file_cluster_map_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetMapRequest) GetKnownEpoch() uint64 {
@@ -1845,11 +1926,18 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x06grants\x18\x06 \x03(\v2\x0e.cpstore.GrantR\x06grants\x12\x1d\n" +
 	"\n" +
 	"is_revoked\x18\a \x01(\bR\tisRevoked\x12&\n" +
-	"\x0fcreated_unix_ms\x18\b \x01(\x03R\rcreatedUnixMs\"W\n" +
+	"\x0fcreated_unix_ms\x18\b \x01(\x03R\rcreatedUnixMs\"\x90\x01\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x19\n" +
 	"\bcan_read\x18\x02 \x01(\bR\acanRead\x12\x1b\n" +
-	"\tcan_write\x18\x03 \x01(\bR\bcanWrite\"K\n" +
+	"\tcan_write\x18\x03 \x01(\bR\bcanWrite\x127\n" +
+	"\fprefix_grant\x18\x04 \x01(\v2\x14.cpstore.PrefixGrantR\vprefixGrant\"|\n" +
+	"\vPrefixGrant\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x19\n" +
+	"\bcan_read\x18\x02 \x01(\bR\acanRead\x12\x1b\n" +
+	"\tcan_write\x18\x03 \x01(\bR\bcanWrite\x12\x1d\n" +
+	"\n" +
+	"can_create\x18\x04 \x01(\bR\tcanCreate\"K\n" +
 	"\x0fWatchMapRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12\x17\n" +
@@ -1886,7 +1974,7 @@ func file_cluster_map_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_map_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_cluster_map_proto_goTypes = []any{
 	(Role)(0),                 // 0: cpstore.Role
 	(State)(0),                // 1: cpstore.State
@@ -1903,9 +1991,10 @@ var file_cluster_map_proto_goTypes = []any{
 	(*CorsRule)(nil),          // 12: cpstore.CorsRule
 	(*AccessKey)(nil),         // 13: cpstore.AccessKey
 	(*Grant)(nil),             // 14: cpstore.Grant
-	(*WatchMapRequest)(nil),   // 15: cpstore.WatchMapRequest
-	(*GetMapRequest)(nil),     // 16: cpstore.GetMapRequest
-	(*RetentionPolicy)(nil),   // 17: cpstore.RetentionPolicy
+	(*PrefixGrant)(nil),       // 15: cpstore.PrefixGrant
+	(*WatchMapRequest)(nil),   // 16: cpstore.WatchMapRequest
+	(*GetMapRequest)(nil),     // 17: cpstore.GetMapRequest
+	(*RetentionPolicy)(nil),   // 18: cpstore.RetentionPolicy
 }
 var file_cluster_map_proto_depIdxs = []int32{
 	4,  // 0: cpstore.ClusterMap.settings:type_name -> cpstore.Settings
@@ -1921,14 +2010,15 @@ var file_cluster_map_proto_depIdxs = []int32{
 	9,  // 10: cpstore.Group.replicas:type_name -> cpstore.Replica
 	8,  // 11: cpstore.Group.recovery:type_name -> cpstore.Recovery
 	11, // 12: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
-	17, // 13: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
+	18, // 13: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
 	12, // 14: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
 	14, // 15: cpstore.AccessKey.grants:type_name -> cpstore.Grant
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	15, // 16: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_cluster_map_proto_init() }
@@ -1943,7 +2033,7 @@ func file_cluster_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_map_proto_rawDesc), len(file_cluster_map_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,7 +81,8 @@ type ProposeRequest struct {
 	// If set, a commit moves this reader's session of the key to the new version.
 	ReaderId uint64 `protobuf:"fixed64,3,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
 	// The access key on whose behalf a gateway sends the request. It selects a queue, and grants nothing.
-	ClientKeyId   string `protobuf:"bytes,70,opt,name=client_key_id,json=clientKeyId,proto3" json:"client_key_id,omitempty"`
+	ClientKeyId   string  `protobuf:"bytes,70,opt,name=client_key_id,json=clientKeyId,proto3" json:"client_key_id,omitempty"`
+	Caller        *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +143,13 @@ func (x *ProposeRequest) GetClientKeyId() string {
 		return x.ClientKeyId
 	}
 	return ""
+}
+
+func (x *ProposeRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
 }
 
 // ReadSession is a readsession.Session.
@@ -362,7 +370,8 @@ type ListObjectsRequest struct {
 	// LIST_VERSIONS only. If set, the entries of the key start are limited to those with a lower sequence.
 	EndSequence uint64 `protobuf:"varint,25,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
 	// LIST_VERSIONS only. If set, only the key that equals prefix is listed.
-	IsExactKey    bool `protobuf:"varint,26,opt,name=is_exact_key,json=isExactKey,proto3" json:"is_exact_key,omitempty"`
+	IsExactKey    bool    `protobuf:"varint,26,opt,name=is_exact_key,json=isExactKey,proto3" json:"is_exact_key,omitempty"`
+	Caller        *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +481,13 @@ func (x *ListObjectsRequest) GetIsExactKey() bool {
 		return x.IsExactKey
 	}
 	return false
+}
+
+func (x *ListObjectsRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
 }
 
 type ListEntry struct {
@@ -816,7 +832,8 @@ type ListUploadsRequest struct {
 	AfterUploadId []byte `protobuf:"bytes,5,opt,name=after_upload_id,json=afterUploadId,proto3" json:"after_upload_id,omitempty"`
 	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Adds the uploads without is_multipart. A server of v0.2.0 ignores it.
-	IncludesPuts  bool `protobuf:"varint,7,opt,name=includes_puts,json=includesPuts,proto3" json:"includes_puts,omitempty"`
+	IncludesPuts  bool    `protobuf:"varint,7,opt,name=includes_puts,json=includesPuts,proto3" json:"includes_puts,omitempty"`
+	Caller        *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +915,13 @@ func (x *ListUploadsRequest) GetIncludesPuts() bool {
 		return x.IncludesPuts
 	}
 	return false
+}
+
+func (x *ListUploadsRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
 }
 
 type ListUploadsResponse struct {
@@ -1737,12 +1761,13 @@ var File_metadata_proto protoreflect.FileDescriptor
 
 const file_metadata_proto_rawDesc = "" +
 	"\n" +
-	"\x0emetadata.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\x1a\vshard.proto\"\x98\x01\n" +
+	"\x0emetadata.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\x1a\vshard.proto\"\xc1\x01\n" +
 	"\x0eProposeRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12*\n" +
 	"\acommand\x18\x02 \x01(\v2\x10.cpstore.CommandR\acommand\x12\x1b\n" +
 	"\treader_id\x18\x03 \x01(\x06R\breaderId\x12\"\n" +
-	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\"\x8d\x02\n" +
+	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\x12'\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\x8d\x02\n" +
 	"\vReadSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -1756,7 +1781,7 @@ const file_metadata_proto_rawDesc = "" +
 	"\bsessions\x18\x01 \x03(\v2\x14.cpstore.ReadSessionR\bsessions\"K\n" +
 	"\bRedirect\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xee\x02\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\x97\x03\n" +
 	"\x12ListObjectsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
@@ -1769,7 +1794,8 @@ const file_metadata_proto_rawDesc = "" +
 	"\x11uses_listed_sizes\x18\x15 \x01(\bR\x0fusesListedSizes\x12!\n" +
 	"\fend_sequence\x18\x19 \x01(\x04R\vendSequence\x12 \n" +
 	"\fis_exact_key\x18\x1a \x01(\bR\n" +
-	"isExactKey\"\xca\x01\n" +
+	"isExactKey\x12'\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\xca\x01\n" +
 	"\tListEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
 	"\x06object\x18\x02 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12!\n" +
@@ -1794,7 +1820,7 @@ const file_metadata_proto_rawDesc = "" +
 	"\fobject_bytes\x18\x02 \x01(\x04R\vobjectBytes\x12%\n" +
 	"\x0eretained_count\x18\x03 \x01(\x04R\rretainedCount\x12%\n" +
 	"\x0eretained_bytes\x18\x04 \x01(\x04R\rretainedBytes\x12.\n" +
-	"\x13delete_marker_count\x18\x05 \x01(\x04R\x11deleteMarkerCount\"\xe6\x01\n" +
+	"\x13delete_marker_count\x18\x05 \x01(\x04R\x11deleteMarkerCount\"\x8f\x02\n" +
 	"\x12ListUploadsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
@@ -1802,7 +1828,8 @@ const file_metadata_proto_rawDesc = "" +
 	"\tafter_key\x18\x04 \x01(\tR\bafterKey\x12&\n" +
 	"\x0fafter_upload_id\x18\x05 \x01(\fR\rafterUploadId\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12#\n" +
-	"\rincludes_puts\x18\a \x01(\bR\fincludesPuts\"\x94\x01\n" +
+	"\rincludes_puts\x18\a \x01(\bR\fincludesPuts\x12'\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\x94\x01\n" +
 	"\x13ListUploadsResponse\x12)\n" +
 	"\auploads\x18\x01 \x03(\v2\x0f.cpstore.UploadR\auploads\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12/\n" +
@@ -1902,42 +1929,46 @@ var file_metadata_proto_goTypes = []any{
 	(*GetRequestRateResponse)(nil),  // 25: cpstore.GetRequestRateResponse
 	(*RoundTripProbe)(nil),          // 26: cpstore.RoundTripProbe
 	(*Command)(nil),                 // 27: cpstore.Command
-	(ReadStep)(0),                   // 28: cpstore.ReadStep
-	(*Object)(nil),                  // 29: cpstore.Object
-	(*Upload)(nil),                  // 30: cpstore.Upload
-	(*Part)(nil),                    // 31: cpstore.Part
-	(*Write)(nil),                   // 32: cpstore.Write
-	(*Stripe)(nil),                  // 33: cpstore.Stripe
-	(*LookupRequest)(nil),           // 34: cpstore.LookupRequest
-	(*LookupResponse)(nil),          // 35: cpstore.LookupResponse
-	(*Error)(nil),                   // 36: cpstore.Error
+	(*Caller)(nil),                  // 28: cpstore.Caller
+	(ReadStep)(0),                   // 29: cpstore.ReadStep
+	(*Object)(nil),                  // 30: cpstore.Object
+	(*Upload)(nil),                  // 31: cpstore.Upload
+	(*Part)(nil),                    // 32: cpstore.Part
+	(*Write)(nil),                   // 33: cpstore.Write
+	(*Stripe)(nil),                  // 34: cpstore.Stripe
+	(*LookupRequest)(nil),           // 35: cpstore.LookupRequest
+	(*LookupResponse)(nil),          // 36: cpstore.LookupResponse
+	(*Error)(nil),                   // 37: cpstore.Error
 }
 var file_metadata_proto_depIdxs = []int32{
 	27, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
-	2,  // 1: cpstore.CopyReadSessionsRequest.sessions:type_name -> cpstore.ReadSession
-	28, // 2: cpstore.ListObjectsRequest.read_step:type_name -> cpstore.ReadStep
-	29, // 3: cpstore.ListEntry.object:type_name -> cpstore.Object
-	6,  // 4: cpstore.ListObjectsResponse.entries:type_name -> cpstore.ListEntry
-	4,  // 5: cpstore.ListObjectsResponse.redirects:type_name -> cpstore.Redirect
-	10, // 6: cpstore.GetBucketUsageResponse.usages:type_name -> cpstore.BucketUsage
-	4,  // 7: cpstore.GetBucketUsageResponse.redirects:type_name -> cpstore.Redirect
-	30, // 8: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
-	4,  // 9: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
-	30, // 10: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
-	31, // 11: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
-	32, // 12: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
-	4,  // 13: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
-	33, // 14: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
-	21, // 15: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
-	34, // 16: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
-	23, // 17: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
-	35, // 18: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
-	36, // 19: cpstore.LookupResult.error:type_name -> cpstore.Error
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	28, // 1: cpstore.ProposeRequest.caller:type_name -> cpstore.Caller
+	2,  // 2: cpstore.CopyReadSessionsRequest.sessions:type_name -> cpstore.ReadSession
+	29, // 3: cpstore.ListObjectsRequest.read_step:type_name -> cpstore.ReadStep
+	28, // 4: cpstore.ListObjectsRequest.caller:type_name -> cpstore.Caller
+	30, // 5: cpstore.ListEntry.object:type_name -> cpstore.Object
+	6,  // 6: cpstore.ListObjectsResponse.entries:type_name -> cpstore.ListEntry
+	4,  // 7: cpstore.ListObjectsResponse.redirects:type_name -> cpstore.Redirect
+	10, // 8: cpstore.GetBucketUsageResponse.usages:type_name -> cpstore.BucketUsage
+	4,  // 9: cpstore.GetBucketUsageResponse.redirects:type_name -> cpstore.Redirect
+	28, // 10: cpstore.ListUploadsRequest.caller:type_name -> cpstore.Caller
+	31, // 11: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
+	4,  // 12: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
+	31, // 13: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
+	32, // 14: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
+	33, // 15: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
+	4,  // 16: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
+	34, // 17: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
+	21, // 18: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
+	35, // 19: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
+	23, // 20: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
+	36, // 21: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
+	37, // 22: cpstore.LookupResult.error:type_name -> cpstore.Error
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_metadata_proto_init() }

@@ -29,6 +29,7 @@ func (m *ProposeRequest) CloneVT() *ProposeRequest {
 	r.Command = m.Command.CloneVT()
 	r.ReaderId = m.ReaderId
 	r.ClientKeyId = m.ClientKeyId
+	r.Caller = m.Caller.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -119,6 +120,7 @@ func (m *ListObjectsRequest) CloneVT() *ListObjectsRequest {
 	r.UsesListedSizes = m.UsesListedSizes
 	r.EndSequence = m.EndSequence
 	r.IsExactKey = m.IsExactKey
+	r.Caller = m.Caller.CloneVT()
 	if rhs := m.ShardIds; rhs != nil {
 		tmpContainer := make([]ShardID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -280,6 +282,7 @@ func (m *ListUploadsRequest) CloneVT() *ListUploadsRequest {
 	r.AfterKey = m.AfterKey
 	r.Limit = m.Limit
 	r.IncludesPuts = m.IncludesPuts
+	r.Caller = m.Caller.CloneVT()
 	if rhs := m.ShardIds; rhs != nil {
 		tmpContainer := make([]ShardID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -651,6 +654,9 @@ func (this *ProposeRequest) EqualVT(that *ProposeRequest) bool {
 	if this.ClientKeyId != that.ClientKeyId {
 		return false
 	}
+	if !this.Caller.EqualVT(that.Caller) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -799,6 +805,9 @@ func (this *ListObjectsRequest) EqualVT(that *ListObjectsRequest) bool {
 		return false
 	}
 	if this.IsExactKey != that.IsExactKey {
+		return false
+	}
+	if !this.Caller.EqualVT(that.Caller) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1044,6 +1053,9 @@ func (this *ListUploadsRequest) EqualVT(that *ListUploadsRequest) bool {
 		return false
 	}
 	if this.IncludesPuts != that.IncludesPuts {
+		return false
+	}
+	if !this.Caller.EqualVT(that.Caller) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1526,6 +1538,18 @@ func (m *ProposeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Caller != nil {
+		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
+	}
 	if len(m.ClientKeyId) > 0 {
 		i -= len(m.ClientKeyId)
 		copy(dAtA[i:], m.ClientKeyId)
@@ -1762,6 +1786,18 @@ func (m *ListObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Caller != nil {
+		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.IsExactKey {
 		i--
@@ -2225,6 +2261,18 @@ func (m *ListUploadsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Caller != nil {
+		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.IncludesPuts {
 		i--
@@ -3074,6 +3122,10 @@ func (m *ProposeRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Caller != nil {
+		l = m.Caller.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3189,6 +3241,10 @@ func (m *ListObjectsRequest) SizeVT() (n int) {
 	}
 	if m.IsExactKey {
 		n += 3
+	}
+	if m.Caller != nil {
+		l = m.Caller.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3353,6 +3409,10 @@ func (m *ListUploadsRequest) SizeVT() (n int) {
 	}
 	if m.IncludesPuts {
 		n += 2
+	}
+	if m.Caller != nil {
+		l = m.Caller.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3768,6 +3828,42 @@ func (m *ProposeRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ClientKeyId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Caller == nil {
+				m.Caller = &Caller{}
+			}
+			if err := m.Caller.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4472,6 +4568,42 @@ func (m *ListObjectsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExactKey = bool(v != 0)
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Caller == nil {
+				m.Caller = &Caller{}
+			}
+			if err := m.Caller.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5559,6 +5691,42 @@ func (m *ListUploadsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesPuts = bool(v != 0)
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Caller == nil {
+				m.Caller = &Caller{}
+			}
+			if err := m.Caller.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

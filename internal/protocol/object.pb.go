@@ -625,8 +625,10 @@ type Outcome struct {
 	IsVersionMissing bool `protobuf:"varint,12,opt,name=is_version_missing,json=isVersionMissing,proto3" json:"is_version_missing,omitempty"`
 	// A DeleteVersion lacked bypasses_retention.
 	ViolatesRetention bool `protobuf:"varint,13,opt,name=violates_retention,json=violatesRetention,proto3" json:"violates_retention,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The write's own condition held, but the key has a version and the command has is_create_only.
+	LacksWriteGrant bool `protobuf:"varint,80,opt,name=lacks_write_grant,json=lacksWriteGrant,proto3" json:"lacks_write_grant,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -725,6 +727,13 @@ func (x *Outcome) GetIsVersionMissing() bool {
 func (x *Outcome) GetViolatesRetention() bool {
 	if x != nil {
 		return x.ViolatesRetention
+	}
+	return false
+}
+
+func (x *Outcome) GetLacksWriteGrant() bool {
+	if x != nil {
+		return x.LacksWriteGrant
 	}
 	return false
 }
@@ -982,7 +991,7 @@ const file_object_proto_rawDesc = "" +
 	"\vif_not_etag\x18\x05 \x01(\tR\tifNotEtag\"=\n" +
 	"\x05Write\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
-	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\x97\x03\n" +
+	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\xc3\x03\n" +
 	"\aOutcome\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.cpstore.OutcomeKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12)\n" +
@@ -995,7 +1004,8 @@ const file_object_proto_rawDesc = "" +
 	" \x01(\x04R\tversionId\x12(\n" +
 	"\x10is_delete_marker\x18\v \x01(\bR\x0eisDeleteMarker\x12,\n" +
 	"\x12is_version_missing\x18\f \x01(\bR\x10isVersionMissing\x12-\n" +
-	"\x12violates_retention\x18\r \x01(\bR\x11violatesRetention\"\xdb\x01\n" +
+	"\x12violates_retention\x18\r \x01(\bR\x11violatesRetention\x12*\n" +
+	"\x11lacks_write_grant\x18P \x01(\bR\x0flacksWriteGrant\"\xdb\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x17\n" +
 	"\apart_id\x18\x02 \x01(\fR\x06partId\x12\x12\n" +

@@ -238,6 +238,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.IsDeleteMarker = m.IsDeleteMarker
 	r.IsVersionMissing = m.IsVersionMissing
 	r.ViolatesRetention = m.ViolatesRetention
+	r.LacksWriteGrant = m.LacksWriteGrant
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -619,6 +620,9 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 		return false
 	}
 	if this.ViolatesRetention != that.ViolatesRetention {
+		return false
+	}
+	if this.LacksWriteGrant != that.LacksWriteGrant {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1235,6 +1239,18 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksWriteGrant {
+		i--
+		if m.LacksWriteGrant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ViolatesRetention {
 		i--
 		if m.ViolatesRetention {
@@ -1702,6 +1718,9 @@ func (m *Outcome) SizeVT() (n int) {
 	}
 	if m.ViolatesRetention {
 		n += 2
+	}
+	if m.LacksWriteGrant {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3548,6 +3567,26 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ViolatesRetention = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksWriteGrant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksWriteGrant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -655,6 +655,61 @@ func (x *Handshake) GetAcceptsTiming() bool {
 	return false
 }
 
+// Caller is the origin of a request. In a request, it names the S3 client on whose behalf a gateway sends it,
+// and is ignored unless the sender is a node.
+type Caller struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	KeyId string                 `protobuf:"bytes,1,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// Without a port.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Caller) Reset() {
+	*x = Caller{}
+	mi := &file_rpc_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Caller) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Caller) ProtoMessage() {}
+
+func (x *Caller) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Caller.ProtoReflect.Descriptor instead.
+func (*Caller) Descriptor() ([]byte, []int) {
+	return file_rpc_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Caller) GetKeyId() string {
+	if x != nil {
+		return x.KeyId
+	}
+	return ""
+}
+
+func (x *Caller) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 var File_rpc_proto protoreflect.FileDescriptor
 
 const file_rpc_proto_rawDesc = "" +
@@ -681,7 +736,10 @@ const file_rpc_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12'\n" +
 	"\x06method\x18\x06 \x01(\x0e2\x0f.cpstore.MethodR\x06method\x12\x17\n" +
 	"\acall_id\x18\a \x01(\x04R\x06callId\x12%\n" +
-	"\x0eaccepts_timing\x18\b \x01(\bR\racceptsTiming*\x8b\a\n" +
+	"\x0eaccepts_timing\x18\b \x01(\bR\racceptsTiming\"9\n" +
+	"\x06Caller\x12\x15\n" +
+	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress*\x8b\a\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -781,7 +839,7 @@ func file_rpc_proto_rawDescGZIP() []byte {
 }
 
 var file_rpc_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rpc_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_rpc_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_rpc_proto_goTypes = []any{
 	(Method)(0),          // 0: cpstore.Method
 	(Code)(0),            // 1: cpstore.Code
@@ -790,6 +848,7 @@ var file_rpc_proto_goTypes = []any{
 	(*Announcement)(nil), // 4: cpstore.Announcement
 	(*Empty)(nil),        // 5: cpstore.Empty
 	(*Handshake)(nil),    // 6: cpstore.Handshake
+	(*Caller)(nil),       // 7: cpstore.Caller
 }
 var file_rpc_proto_depIdxs = []int32{
 	1, // 0: cpstore.Error.code:type_name -> cpstore.Code
@@ -814,7 +873,7 @@ func file_rpc_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rpc_proto_rawDesc), len(file_rpc_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

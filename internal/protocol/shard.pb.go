@@ -100,6 +100,10 @@ type Command struct {
 	PlacementEpoch uint64 `protobuf:"varint,9,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
 	// Bucket.retention_policy in the leader's map.
 	RetentionPolicy *RetentionPolicy `protobuf:"bytes,60,opt,name=retention_policy,json=retentionPolicy,proto3" json:"retention_policy,omitempty"`
+	// For the audit log; it affects no result. Set for the operations that can replace or remove a version.
+	Caller *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
+	// The caller has no write grant on the key. From Revision2, a commit then fails if the key has a version.
+	IsCreateOnly bool `protobuf:"varint,81,opt,name=is_create_only,json=isCreateOnly,proto3" json:"is_create_only,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Commit
@@ -221,6 +225,20 @@ func (x *Command) GetRetentionPolicy() *RetentionPolicy {
 		return x.RetentionPolicy
 	}
 	return nil
+}
+
+func (x *Command) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+func (x *Command) GetIsCreateOnly() bool {
+	if x != nil {
+		return x.IsCreateOnly
+	}
+	return false
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -442,7 +460,7 @@ type isCommand_Operation interface {
 }
 
 type Command_Commit struct {
-	// Need a write grant.
+	// Need a write or a create grant; see selectPermission in package metadata.
 	Commit *Commit `protobuf:"bytes,10,opt,name=commit,proto3,oneof"`
 }
 
@@ -2264,7 +2282,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\x0fretention.proto\x1a\trpc.proto\"\xc1\r\n" +
+	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\x0fretention.proto\x1a\trpc.proto\"\x90\x0e\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -2274,7 +2292,9 @@ const file_shard_proto_rawDesc = "" +
 	"\fbucket_stamp\x18\x06 \x01(\v2\x14.cpstore.BucketStampR\vbucketStamp\x120\n" +
 	"\x14is_clock_unconfirmed\x18\a \x01(\bR\x12isClockUnconfirmed\x12'\n" +
 	"\x0fplacement_epoch\x18\t \x01(\x04R\x0eplacementEpoch\x12C\n" +
-	"\x10retention_policy\x18< \x01(\v2\x18.cpstore.RetentionPolicyR\x0fretentionPolicy\x12)\n" +
+	"\x10retention_policy\x18< \x01(\v2\x18.cpstore.RetentionPolicyR\x0fretentionPolicy\x12'\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x12$\n" +
+	"\x0eis_create_only\x18Q \x01(\bR\fisCreateOnly\x12)\n" +
 	"\x06commit\x18\n" +
 	" \x01(\v2\x0f.cpstore.CommitH\x00R\x06commit\x12)\n" +
 	"\x06delete\x18\v \x01(\v2\x0f.cpstore.DeleteH\x00R\x06delete\x12<\n" +
@@ -2486,70 +2506,72 @@ var file_shard_proto_goTypes = []any{
 	(*LookupRequest)(nil),      // 26: cpstore.LookupRequest
 	(*LookupResponse)(nil),     // 27: cpstore.LookupResponse
 	(*RetentionPolicy)(nil),    // 28: cpstore.RetentionPolicy
-	(*Undelete)(nil),           // 29: cpstore.Undelete
-	(*DeleteVersion)(nil),      // 30: cpstore.DeleteVersion
-	(*Error)(nil),              // 31: cpstore.Error
-	(*Outcome)(nil),            // 32: cpstore.Outcome
-	(*Write)(nil),              // 33: cpstore.Write
-	(*Condition)(nil),          // 34: cpstore.Condition
-	(*Object)(nil),             // 35: cpstore.Object
-	(*Stripe)(nil),             // 36: cpstore.Stripe
-	(*Part)(nil),               // 37: cpstore.Part
-	(*Upload)(nil),             // 38: cpstore.Upload
-	(*LookupRoute)(nil),        // 39: cpstore.LookupRoute
+	(*Caller)(nil),             // 29: cpstore.Caller
+	(*Undelete)(nil),           // 30: cpstore.Undelete
+	(*DeleteVersion)(nil),      // 31: cpstore.DeleteVersion
+	(*Error)(nil),              // 32: cpstore.Error
+	(*Outcome)(nil),            // 33: cpstore.Outcome
+	(*Write)(nil),              // 34: cpstore.Write
+	(*Condition)(nil),          // 35: cpstore.Condition
+	(*Object)(nil),             // 36: cpstore.Object
+	(*Stripe)(nil),             // 37: cpstore.Stripe
+	(*Part)(nil),               // 38: cpstore.Part
+	(*Upload)(nil),             // 39: cpstore.Upload
+	(*LookupRoute)(nil),        // 40: cpstore.LookupRoute
 }
 var file_shard_proto_depIdxs = []int32{
 	2,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
 	28, // 1: cpstore.Command.retention_policy:type_name -> cpstore.RetentionPolicy
-	4,  // 2: cpstore.Command.commit:type_name -> cpstore.Commit
-	5,  // 3: cpstore.Command.delete:type_name -> cpstore.Delete
-	6,  // 4: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
-	7,  // 5: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
-	8,  // 6: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
-	9,  // 7: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
-	10, // 8: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
-	11, // 9: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
-	12, // 10: cpstore.Command.set_tags:type_name -> cpstore.SetTags
-	29, // 11: cpstore.Command.undelete:type_name -> cpstore.Undelete
-	30, // 12: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
-	13, // 13: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
-	14, // 14: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
-	15, // 15: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
-	16, // 16: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
-	18, // 17: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
-	19, // 18: cpstore.Command.tick:type_name -> cpstore.Tick
-	20, // 19: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
-	21, // 20: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
-	17, // 21: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
-	22, // 22: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
-	23, // 23: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
-	24, // 24: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
-	31, // 25: cpstore.CommandResult.error:type_name -> cpstore.Error
-	32, // 26: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	27, // 27: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
-	33, // 28: cpstore.Commit.write:type_name -> cpstore.Write
-	34, // 29: cpstore.Commit.condition:type_name -> cpstore.Condition
-	35, // 30: cpstore.Commit.object:type_name -> cpstore.Object
-	36, // 31: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	37, // 32: cpstore.Commit.parts:type_name -> cpstore.Part
-	33, // 33: cpstore.Delete.write:type_name -> cpstore.Write
-	34, // 34: cpstore.Delete.condition:type_name -> cpstore.Condition
-	33, // 35: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	38, // 36: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	36, // 37: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	37, // 38: cpstore.FinishPart.part:type_name -> cpstore.Part
-	36, // 39: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	25, // 40: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
-	0,  // 41: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
-	35, // 42: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	36, // 43: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	37, // 44: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	39, // 45: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	29, // 2: cpstore.Command.caller:type_name -> cpstore.Caller
+	4,  // 3: cpstore.Command.commit:type_name -> cpstore.Commit
+	5,  // 4: cpstore.Command.delete:type_name -> cpstore.Delete
+	6,  // 5: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
+	7,  // 6: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
+	8,  // 7: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
+	9,  // 8: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
+	10, // 9: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
+	11, // 10: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
+	12, // 11: cpstore.Command.set_tags:type_name -> cpstore.SetTags
+	30, // 12: cpstore.Command.undelete:type_name -> cpstore.Undelete
+	31, // 13: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
+	13, // 14: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
+	14, // 15: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
+	15, // 16: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
+	16, // 17: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
+	18, // 18: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
+	19, // 19: cpstore.Command.tick:type_name -> cpstore.Tick
+	20, // 20: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
+	21, // 21: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
+	17, // 22: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
+	22, // 23: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
+	23, // 24: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
+	24, // 25: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
+	32, // 26: cpstore.CommandResult.error:type_name -> cpstore.Error
+	33, // 27: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	27, // 28: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	34, // 29: cpstore.Commit.write:type_name -> cpstore.Write
+	35, // 30: cpstore.Commit.condition:type_name -> cpstore.Condition
+	36, // 31: cpstore.Commit.object:type_name -> cpstore.Object
+	37, // 32: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	38, // 33: cpstore.Commit.parts:type_name -> cpstore.Part
+	34, // 34: cpstore.Delete.write:type_name -> cpstore.Write
+	35, // 35: cpstore.Delete.condition:type_name -> cpstore.Condition
+	34, // 36: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	39, // 37: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	37, // 38: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	38, // 39: cpstore.FinishPart.part:type_name -> cpstore.Part
+	37, // 40: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	25, // 41: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	0,  // 42: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
+	36, // 43: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	37, // 44: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	38, // 45: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	40, // 46: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }

@@ -41,6 +41,8 @@ type serverConnection struct {
 
 	// Written during the handshake, under Server.mutex.
 	keyID string
+	// caller is set together with keyID.
+	caller *protocol.Caller
 	// usage is nil until the connection is admitted.
 	usage *keyUsage
 	// acceptsTiming is constant once the first frame is read.
@@ -145,6 +147,7 @@ func (c *serverConnection) readPrefix() (prefix, error) {
 func (c *serverConnection) getSecrets(ctx context.Context, keyID string) ([]string, error) {
 	c.server.mutex.Lock()
 	c.keyID = keyID
+	c.caller = newCaller(keyID, c.socket.RemoteAddr())
 	c.server.mutex.Unlock()
 	return c.server.options.GetSecrets(ctx, keyID)
 }

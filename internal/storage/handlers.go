@@ -28,7 +28,8 @@ func (s *Server) registerHandlers() {
 	handleOnDisk(s, protocol.Method_COPY_FRAGMENTS, rpc.AccessNode, s.copyFragments)
 }
 
-// authorizeFragment checks the caller's grant on the bucket of a fragment's attempt.
+// authorizeFragment checks the caller's grant on the bucket of a fragment's attempt. A grant on any prefix suffices:
+// the ID has 80 random bits, which only its writer knows and only an authorized lookup reveals.
 func (s *Server) authorizeFragment(
 	call *rpc.Call, encodedID []byte, permission clustermap.Permission,
 ) (protocol.FragmentID, error) {
@@ -36,11 +37,13 @@ func (s *Server) authorizeFragment(
 	if err != nil {
 		return id, err
 	}
-	return id, s.options.Router.Authorize(call.KeyID(), id.AttemptID().BucketID(), permission)
+	bucketID := id.AttemptID().BucketID()
+	_, err = s.options.Router.Authorize(call.KeyID(), bucketID, permission, clustermap.RequireAnyKey(""))
+	return id, err
 }
 
 func (s *Server) writeFragment(call *rpc.Call, request *protocol.WriteFragmentRequest) {
-	id, err := s.authorizeFragment(call, request.FragmentId, clustermap.Write)
+	id, err := s.authorizeFragment(call, request.FragmentId, clustermap.Create)
 	if err != nil {
 		call.Fail(err)
 		return

@@ -29,9 +29,33 @@ type Key struct {
 
 // Grant allows access to the bucket of a name, or to every bucket with "*".
 type Grant struct {
-	Bucket   string `json:"bucket"`
-	CanRead  bool   `json:"can_read"`
-	CanWrite bool   `json:"can_write"`
+	Bucket string `json:"bucket"`
+	// Prefix is as in protocol.PrefixGrant.
+	Prefix    string `json:"prefix,omitempty"`
+	CanRead   bool   `json:"can_read"`
+	CanCreate bool   `json:"can_create,omitempty"`
+	CanWrite  bool   `json:"can_write"`
+}
+
+// encodeRecord uses the fields that v0.2.0 knows only if they express the grant exactly.
+func (g Grant) encodeRecord() *protocol.Grant {
+	if (g.Prefix == "") && !g.CanCreate {
+		return &protocol.Grant{Bucket: g.Bucket, CanRead: g.CanRead, CanWrite: g.CanWrite}
+	}
+	return &protocol.Grant{Bucket: g.Bucket, PrefixGrant: &protocol.PrefixGrant{
+		Prefix: g.Prefix, CanRead: g.CanRead, CanCreate: g.CanCreate, CanWrite: g.CanWrite,
+	}}
+}
+
+func convertGrant(record *protocol.Grant) Grant {
+	grant := record.PrefixGrant
+	if grant == nil {
+		return Grant{Bucket: record.Bucket, CanRead: record.CanRead, CanWrite: record.CanWrite}
+	}
+	return Grant{
+		Bucket: record.Bucket, Prefix: grant.Prefix,
+		CanRead: grant.CanRead, CanCreate: grant.CanCreate, CanWrite: grant.CanWrite,
+	}
 }
 
 // CreateKey creates a key with a random ID and secret. When it returns, the router's view holds the key.
@@ -39,7 +63,7 @@ func CreateKey(ctx context.Context, router *routing.Router, name string, isAdmin
 	record := &protocol.AccessKey{Name: name, IsAdmin: isAdmin}
 	record.Id, record.Secret = protocol.GenerateCredential()
 	for _, grant := range grants {
-		record.Grants = append(record.Grants, &protocol.Grant{Bucket: grant.Bucket, CanRead: grant.CanRead, CanWrite: grant.CanWrite})
+		record.Grants = append(record.Grants, grant.encodeRecord())
 	}
 	view, err := router.WaitForView(ctx, 0)
 	if err != nil {
@@ -83,7 +107,7 @@ func ConvertKey(record *protocol.AccessKey) Key {
 		key.CreatedAt = time.UnixMilli(record.CreatedUnixMs).UTC()
 	}
 	for _, grant := range record.Grants {
-		key.Grants = append(key.Grants, Grant{Bucket: grant.Bucket, CanRead: grant.CanRead, CanWrite: grant.CanWrite})
+		key.Grants = append(key.Grants, convertGrant(grant))
 	}
 	return key
 }

@@ -1,15 +1,30 @@
 package clustermap
 
-import "github.com/curlew-genomics/cpstore/internal/protocol"
+import (
+	"cmp"
 
-// Permission is what a grant allows on a bucket. Neither permission implies the other.
-type Permission string
-
-// The permissions.
-const (
-	Read  Permission = "read"
-	Write Permission = "write"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
+
+// Permission is a set of rights. A request that names several needs any one of them.
+type Permission uint8
+
+// The permissions. A write grant gives Create and Write, and a create grant gives Read and Create.
+const (
+	// Read allows lookups, listings and watches.
+	Read Permission = 1 << iota
+	// Create allows staging, uploads, resolving, and commits to absent keys.
+	Create
+	// Write allows changing and removing what exists.
+	Write
+
+	AnyPermission = Read | Create | Write
+)
+
+var grantNames = map[Permission]string{Read: "read", Create: "create or write", Write: "write"}
+
+// String names the grants that give p.
+func (p Permission) String() string { return cmp.Or(grantNames[p], "read, create or write") }
 
 // AllBuckets is the bucket name in a grant that covers every bucket.
 const AllBuckets = "*"
@@ -26,24 +41,27 @@ func (v *View) IsAdmin(keyID string) bool {
 	return key.GetIsAdmin() && !key.IsRevoked
 }
 
-// Authorize checks an authenticated key's grants on a bucket. Nodes and administrators always pass.
-// An unknown key or bucket gives STALE_MAP. A deleted bucket is checked like any other. v may be nil.
-func (v *View) Authorize(keyID string, bucketID protocol.BucketID, permission Permission) error {
+// Authorize is AuthorizeName for a bucket ID. An unknown one gives STALE_MAP, and a deleted bucket is checked like
+// any other.
+func (v *View) Authorize(keyID string, bucketID protocol.BucketID, permission Permission, target Target) (Scope, error) {
 	if v != nil {
 		if bucket := v.Bucket(bucketID); bucket != nil {
-			return v.AuthorizeName(keyID, bucket.Name, permission)
+			return v.AuthorizeName(keyID, bucket.Name, permission, target)
 		}
 	}
 	if v.IsAdmin(keyID) {
-		return nil
+		return wholeBucket, nil
 	}
-	return protocol.Errorf(protocol.Code_STALE_MAP, "bucket ID %d is not in the cluster map at epoch %d", bucketID, v.Epoch())
+	return Scope{}, protocol.Errorf(protocol.Code_STALE_MAP,
+		"bucket ID %d is not in the cluster map at epoch %d", bucketID, v.Epoch())
 }
 
-// AuthorizeName is Authorize for a bucket name, which need not exist, or for AllBuckets.
-func (v *View) AuthorizeName(keyID, bucketName string, permission Permission) error {
+// AuthorizeName decides every access to a bucket. If the authenticated keyID has permission on target, it returns
+// all keys of the bucket on which it has it. Nodes and administrators always pass, and an unknown key gives STALE_MAP.
+// bucketName need not exist, and may be AllBuckets. v may be nil.
+func (v *View) AuthorizeName(keyID, bucketName string, permission Permission, target Target) (Scope, error) {
 	if keyID == protocol.NodeKeyID {
-		return nil
+		return wholeBucket, nil
 	}
 	var key *protocol.AccessKey
 	if v != nil {
@@ -51,17 +69,44 @@ func (v *View) AuthorizeName(keyID, bucketName string, permission Permission) er
 	}
 	switch {
 	case key == nil:
-		return protocol.Errorf(protocol.Code_STALE_MAP, "access key %q is not in the cluster map at epoch %d", keyID, v.Epoch())
+		return Scope{}, protocol.Errorf(protocol.Code_STALE_MAP,
+			"access key %q is not in the cluster map at epoch %d", keyID, v.Epoch())
 	case key.IsRevoked:
-		return protocol.Errorf(protocol.Code_UNAUTHENTICATED, "access key %q is revoked", keyID)
+		return Scope{}, protocol.Errorf(protocol.Code_UNAUTHENTICATED, "access key %q is revoked", keyID)
 	case key.IsAdmin:
-		return nil
+		return wholeBucket, nil
 	}
-	for _, grant := range key.Grants {
-		isGranted := permission == Read && grant.CanRead || permission == Write && grant.CanWrite
-		if isGranted && (grant.Bucket == bucketName || grant.Bucket == AllBuckets) {
-			return nil
+	scope := computeScope(key.Grants, bucketName, permission)
+	if !scope.satisfiesTarget(target) {
+		return Scope{}, protocol.Errorf(protocol.Code_PERMISSION_DENIED,
+			"access key %q has no %s grant on %s", keyID, permission, target.formatName(bucketName))
+	}
+	return scope, nil
+}
+
+func computeScope(grants []*protocol.Grant, bucketName string, permission Permission) (scope Scope) {
+	for _, grant := range grants {
+		matchesBucket := (grant.Bucket == bucketName) || (grant.Bucket == AllBuckets)
+		if !matchesBucket || ((computePermissions(grant) & permission) == 0) {
+			continue
 		}
+		if grant.PrefixGrant == nil {
+			return wholeBucket
+		}
+		scope.addPrefix(grant.PrefixGrant.Prefix)
 	}
-	return protocol.Errorf(protocol.Code_PERMISSION_DENIED, "access key %q has no %s grant on bucket %q", keyID, permission, bucketName)
+	return scope
+}
+
+func computePermissions(grant *protocol.Grant) (permissions Permission) {
+	if grant.CanRead || grant.PrefixGrant.GetCanRead() {
+		permissions |= Read
+	}
+	if grant.PrefixGrant.GetCanCreate() {
+		permissions |= Read | Create
+	}
+	if grant.CanWrite || grant.PrefixGrant.GetCanWrite() {
+		permissions |= Create | Write
+	}
+	return permissions
 }

@@ -70,6 +70,8 @@ func TestNameLookupsSkipTombstones(t *testing.T) {
 	require.True(t, reused.Bucket(1).IsDeleted)
 }
 
+func getError(_ Scope, err error) error { return err }
+
 func TestAuthorize(t *testing.T) {
 	view := New(&protocol.ClusterMap{
 		Epoch:   1,
@@ -80,15 +82,20 @@ func TestAuthorize(t *testing.T) {
 			{Id: "user", Grants: []*protocol.Grant{{Bucket: "runs", CanRead: true}, {Bucket: AllBuckets, CanWrite: true}}},
 		},
 	})
-	require.NoError(t, view.Authorize("user", 1, Read))
-	require.NoError(t, view.Authorize("user", 2, Write))
-	require.NoError(t, view.Authorize("admin", 2, Read))
-	require.NoError(t, (*View)(nil).Authorize(protocol.NodeKeyID, 9, Write))
-	require.Equal(t, protocol.Code_PERMISSION_DENIED, protocol.GetCode(view.Authorize("user", 2, Read)))
-	require.Equal(t, protocol.Code_PERMISSION_DENIED, protocol.GetCode(view.AuthorizeName("user", AllBuckets, Read)))
-	require.Equal(t, protocol.Code_UNAUTHENTICATED, protocol.GetCode(view.Authorize("revoked", 1, Read)))
-	require.Equal(t, protocol.Code_STALE_MAP, protocol.GetCode(view.Authorize("user", 9, Write)))
-	require.Equal(t, protocol.Code_STALE_MAP, protocol.GetCode(view.Authorize("unknown", 1, Read)))
+	require.NoError(t, getError(view.Authorize("user", 1, Read, Target{})))
+	require.NoError(t, getError(view.Authorize("user", 2, Write, Target{})))
+	require.NoError(t, getError(view.Authorize("admin", 2, Read, Target{})))
+	require.NoError(t, getError((*View)(nil).Authorize(protocol.NodeKeyID, 9, Write, Target{})))
+	require.Equal(t, protocol.Code_PERMISSION_DENIED,
+		protocol.GetCode(getError(view.Authorize("user", 2, Read, Target{}))))
+	require.Equal(t, protocol.Code_PERMISSION_DENIED,
+		protocol.GetCode(getError(view.AuthorizeName("user", AllBuckets, Read, Target{}))))
+	require.Equal(t, protocol.Code_UNAUTHENTICATED,
+		protocol.GetCode(getError(view.Authorize("revoked", 1, Read, Target{}))))
+	require.Equal(t, protocol.Code_STALE_MAP,
+		protocol.GetCode(getError(view.Authorize("user", 9, Write, Target{}))))
+	require.Equal(t, protocol.Code_STALE_MAP,
+		protocol.GetCode(getError(view.Authorize("unknown", 1, Read, Target{}))))
 	require.False(t, view.IsAdmin("revoked") || view.IsAdmin("user") || view.IsAdmin("unknown"))
 }
 

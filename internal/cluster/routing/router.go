@@ -216,12 +216,14 @@ func (r *Router) addSubscriber(includesAnnouncements bool) (changed <-chan struc
 
 // Authorize checks a key's grant in the cached map, without blocking. It prompts a refresh
 // if the map lacks the key or the bucket.
-func (r *Router) Authorize(keyID string, bucketID protocol.BucketID, permission clustermap.Permission) error {
-	err := r.View().Authorize(keyID, bucketID, permission)
+func (r *Router) Authorize(
+	keyID string, bucketID protocol.BucketID, permission clustermap.Permission, target clustermap.Target,
+) (clustermap.Scope, error) {
+	scope, err := r.View().Authorize(keyID, bucketID, permission, target)
 	if err != nil && protocol.GetCode(err) == protocol.Code_STALE_MAP {
 		r.PromptRefresh()
 	}
-	return err
+	return scope, err
 }
 
 // IsAdmin implements rpc.ServerOptions.IsAdmin.

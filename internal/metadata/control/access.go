@@ -1,8 +1,12 @@
 package control
 
 import (
+	"cmp"
+	"fmt"
 	"regexp"
 	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -30,13 +34,41 @@ func validateAccessKey(key *protocol.AccessKey) error {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "the access key has %d grants, the limit is %d", len(key.Grants), MaxGrantsPerKey)
 	}
 	for _, grant := range key.Grants {
-		if !grant.CanRead && !grant.CanWrite {
-			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "the grant on bucket %.80q allows neither read nor write", grant.Bucket)
+		if err := validateGrant(grant); err != nil {
+			return err
 		}
-		if grant.Bucket != clustermap.AllBuckets {
-			if err := protocol.ValidateBucketName(grant.Bucket); err != nil {
-				return err
-			}
+	}
+	return nil
+}
+
+func validateGrant(grant *protocol.Grant) error {
+	prefixGrant := grant.PrefixGrant
+	prefix := prefixGrant.GetPrefix()
+	coversBucket := grant.CanRead || grant.CanWrite
+	var problem string
+	switch {
+	case coversBucket && (prefixGrant != nil):
+		problem = "has both prefix_grant and a permission on the whole bucket"
+	case !coversBucket && !prefixGrant.GetCanRead() && !prefixGrant.GetCanWrite() && !prefixGrant.GetCanCreate():
+		problem = "allows neither read nor write nor create"
+	case (len(prefix) > protocol.MaxKeyBytes) || !utf8.ValidString(prefix):
+		problem = fmt.Sprintf("has the prefix %.80q, expected at most %d bytes of UTF-8", prefix, protocol.MaxKeyBytes)
+	case strings.Contains(strings.TrimSuffix(prefix, "*"), "*"):
+		problem = fmt.Sprintf("has the prefix %.80q, but * is allowed only at the end", prefix)
+	case grant.Bucket == clustermap.AllBuckets:
+		return nil
+	default:
+		return protocol.ValidateBucketName(grant.Bucket)
+	}
+	return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "the grant on bucket %.80q %s", grant.Bucket, problem)
+}
+
+// checkGrantRevision refuses a prefix grant while a metadata server may ignore a gateway's Caller or is_create_only.
+func (d *draft) checkGrantRevision(key *protocol.AccessKey) error {
+	for _, grant := range key.GetGrants() {
+		if (grant.GetPrefixGrant() != nil) && (d.Settings.Revision < protocol.Revision2) {
+			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+				"create grants and grants on a prefix need v0.3.0 on every metadata server")
 		}
 	}
 	return nil
@@ -47,7 +79,7 @@ func (d *draft) findKey(id string) *protocol.AccessKey {
 }
 
 func (d *draft) createKey(key *protocol.AccessKey, nowUnixMs int64) error {
-	if err := validateAccessKey(key); err != nil {
+	if err := cmp.Or(validateAccessKey(key), d.checkGrantRevision(key)); err != nil {
 		return err
 	}
 	created := (&protocol.AccessKey{Id: key.Id, Secret: key.Secret, Name: key.Name, IsAdmin: key.IsAdmin, Grants: key.Grants}).CloneVT()

@@ -75,7 +75,7 @@ func (s *Service) authorizeChange(keyID string) error {
 	if err != nil {
 		return err
 	}
-	err = view.AuthorizeName(keyID, clustermap.AllBuckets, clustermap.Write)
+	_, err = view.AuthorizeName(keyID, clustermap.AllBuckets, clustermap.Write, clustermap.RequireAllKeys(""))
 	if protocol.GetCode(err) == protocol.Code_PERMISSION_DENIED {
 		return protocol.Errorf(protocol.Code_PERMISSION_DENIED,
 			"changing buckets requires an administrator key or a write grant on %q, which access key %q lacks",

@@ -33,7 +33,8 @@ func (s *Service) queueReports(keyID string, request *protocol.ReportFragmentsRe
 	}
 	for _, fragmentID := range fragmentIDs {
 		attemptID := fragmentID.AttemptID()
-		if err := s.options.Router.Authorize(keyID, attemptID.BucketID(), clustermap.Read); err != nil {
+		_, err := s.options.Router.Authorize(keyID, attemptID.BucketID(), clustermap.Read, clustermap.RequireAnyKey(""))
+		if err != nil {
 			return err
 		}
 		shardID := attemptID.ShardID(s.topology.Load().view.Settings().ShardCount)
@@ -42,7 +43,7 @@ func (s *Service) queueReports(keyID string, request *protocol.ReportFragmentsRe
 			status, _ := s.options.Host.GetStatus(shardID)
 			return protocol.NewNotLeaderError(shardID, status.LeaderNodeID)
 		}
-		err := l.queueReport(request.DiskId, fragmentID)
+		err = l.queueReport(request.DiskId, fragmentID)
 		if err != nil {
 			return err
 		}

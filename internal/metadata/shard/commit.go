@@ -39,6 +39,11 @@ func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
 	previous := t.getVersion(t.command.BucketId, t.command.Key)
 	isConditionMet := commit.Condition.IsMet(previous.GetObject())
 	switch {
+	case isConditionMet && (previous != nil) && t.command.IsCreateOnly && (t.getRevision() >= protocol.Revision2):
+		refusal := t.addReceipt(newFailedOutcome(previous), commit)
+		refusal.LacksWriteGrant = true
+		t.recordOutcome(write, fingerprint, refusal)
+		t.releaseStagedContent(commit)
 	case !isConditionMet || t.violatesImmutability(previous, commit.Object):
 		outcome := t.addReceipt(newFailedOutcome(previous), commit)
 		outcome.ViolatesImmutability = isConditionMet && (t.getRevision() >= protocol.Revision2)

@@ -14,6 +14,9 @@ import (
 // overwrite needs no index row.
 const slotsPerLease = 256
 
+// hashedScopeSize is the number of bytes that rowKey.addScope appends.
+const hashedScopeSize = 12
+
 func (t *transaction) computeSlotWidthMs() uint64 {
 	return t.state.ReadLeaseMs/slotsPerLease + 1
 }
@@ -38,8 +41,20 @@ func (t *transaction) queueGarbage(id uint64, garbage *row.Garbage) {
 	t.setRow(t.makeGarbageKey(t.computeCurrentSlot(), id), garbage)
 }
 
-func makeScope(bucketID protocol.BucketID, key string) []byte {
-	return make(rowKey, 0, 12).addScope(bucketID, key)
+// makeScope identifies a key in a garbage row. From Revision2 the key follows its hash, because a client
+// could choose a key in its own prefix whose hash equals that of a key in another.
+func (t *transaction) makeScope(bucketID protocol.BucketID, key string) []byte {
+	scope := make(rowKey, 0, hashedScopeSize+len(key)).addScope(bucketID, key)
+	if t.getRevision() < protocol.Revision2 {
+		return scope
+	}
+	return append(scope, key...)
+}
+
+// matchesScope reports whether makeScope, at any revision, returned scope for the command's key.
+func (t *transaction) matchesScope(scope []byte) bool {
+	expected := t.makeScope(t.command.BucketId, t.command.Key)
+	return bytes.Equal(scope, expected) || bytes.Equal(scope, expected[:hashedScopeSize])
 }
 
 // retireVersion passes the reference of a removed row to a garbage row.
@@ -48,7 +63,7 @@ func (t *transaction) retireVersion(bucketID protocol.BucketID, key string, vers
 		// The new row overwrites that one.
 		t.releaseReference(version)
 	}
-	t.queueGarbage(version.Object.Version, &row.Garbage{Version: version, Scope: makeScope(bucketID, key)})
+	t.queueGarbage(version.Object.Version, &row.Garbage{Version: version, Scope: t.makeScope(bucketID, key)})
 }
 
 func (t *transaction) applyExtendRead(extend *protocol.ExtendRead) *protocol.Error {
@@ -72,7 +87,7 @@ func (t *transaction) takeRetiredVersion(versionNumber uint64) *row.Version {
 	widthMs, firstSlot := t.computeSlotWidthMs(), t.subtractFromShardTime(t.computeGarbageDelayMs())
 	for slot := t.computeCurrentSlot(); slot >= firstSlot; slot -= widthMs {
 		key, garbage := t.makeGarbageKey(slot, versionNumber), &row.Garbage{}
-		if t.getRow(key, garbage) && bytes.Equal(garbage.Scope, makeScope(t.command.BucketId, t.command.Key)) {
+		if t.getRow(key, garbage) && t.matchesScope(garbage.Scope) {
 			t.deleteRow(key)
 			return garbage.Version
 		}

@@ -71,9 +71,17 @@ func removeMetadata(object *protocol.Object) *protocol.Object {
 // Close releases the iterator and returns its first error.
 func (i *ObjectIterator) Close() error { return cmp.Or(i.err, i.iterator.Close()) }
 
-// ListUploads returns this shard's first limit multipart uploads, without attributes and tags.
+// KeyScope is a set of keys, as clustermap.Scope implements it.
+type KeyScope interface {
+	ContainsKey(key string) bool
+	FindNextKey(excludedKey string) (nextKey string, exists bool)
+}
+
+// ListUploads returns this shard's first limit multipart uploads in scope, without attributes and tags.
 // It ignores shard_ids.
-func (s *Shard) ListUploads(db *pebble.DB, request *protocol.ListUploadsRequest) (*protocol.ListUploadsResponse, error) {
+func (s *Shard) ListUploads(
+	db *pebble.DB, request *protocol.ListUploadsRequest, scope KeyScope,
+) (*protocol.ListUploadsResponse, error) {
 	return runQuery(s, db, func(r *reader) (*protocol.ListUploadsResponse, error) {
 		deletionIndex, err := s.checkQueriedBucket(request.BucketId)
 		if err != nil {
@@ -87,16 +95,22 @@ func (s *Shard) ListUploads(db *pebble.DB, request *protocol.ListUploadsRequest)
 		}
 		defer func() { r.recordError(iterator.Close()) }()
 		response := &protocol.ListUploadsResponse{}
-		for isValid := iterator.SeekGE(start); isValid; isValid = iterator.NextPrefix() {
+		for isValid := iterator.SeekGE(start); isValid; {
 			value, err := iterator.ValueAndErr()
 			if err != nil {
 				return nil, err
 			}
 			upload := &row.Upload{}
-			if !r.decodeRow(iterator.Key(), value, upload) || (upload.ContentId < deletionIndex) {
+			if !r.decodeRow(iterator.Key(), value, upload) {
+				break
+			}
+			if !scope.ContainsKey(upload.Upload.Key) {
+				nextKey, exists := scope.FindNextKey(upload.Upload.Key)
+				isValid = exists && iterator.SeekGE(r.makeUploadKey(request.BucketId, nextKey, nil))
 				continue
 			}
-			if !upload.Upload.IsMultipart && !request.IncludesPuts {
+			isValid = iterator.NextPrefix()
+			if (upload.ContentId < deletionIndex) || (!upload.Upload.IsMultipart && !request.IncludesPuts) {
 				continue
 			}
 			if response.IsTruncated = len(response.Uploads) == int(min(request.Limit, protocol.MaxListEntries)); response.IsTruncated {

@@ -71,7 +71,7 @@ func (r *replica) requireStaleMap() {
 	requireStaleQuery(r.shard.GetOutcome(r.db, outcomeRequest))
 	requireStaleQuery(r.shard.Lookup(r.db, &protocol.LookupRequest{BucketId: testBucketID, Key: "key"}))
 	requireStaleQuery(r.shard.NewObjectIterator(r.db, testBucketID, ""))
-	requireStaleQuery(r.shard.ListUploads(r.db, &protocol.ListUploadsRequest{BucketId: testBucketID}))
+	requireStaleQuery(r.shard.ListUploads(r.db, &protocol.ListUploadsRequest{BucketId: testBucketID}, allKeys{}))
 	requireStaleQuery(r.shard.ListParts(r.db, &protocol.ListPartsRequest{BucketId: testBucketID}))
 }
 
@@ -151,7 +151,8 @@ func TestRecreatedBucketHasNoUploadOfItsPredecessor(t *testing.T) {
 	r.markBucketDeleted()
 	r.reopenBucket()
 	requireUploadCount := func(expected int) {
-		listing, err := r.shard.ListUploads(r.db, &protocol.ListUploadsRequest{BucketId: testBucketID, Limit: 10})
+		listRequest := &protocol.ListUploadsRequest{BucketId: testBucketID, Limit: 10}
+		listing, err := r.shard.ListUploads(r.db, listRequest, allKeys{})
 		require.NoError(t, err)
 		require.Len(t, listing.Uploads, expected)
 		request := &protocol.ListPartsRequest{BucketId: testBucketID, Key: "key", UploadId: uploadID}

@@ -34,6 +34,8 @@ type Options struct {
 	CachedRowCount int
 	// OnKeysChanged, if set, is called from Publish. It must neither block nor retain the slice.
 	OnKeysChanged func([]ChangedKey)
+	// OnApplied, if set, is called from Apply for each valid command. It must neither block nor modify its arguments.
+	OnApplied func(index uint64, command *protocol.Command, result *protocol.CommandResult)
 	// GetBucket returns a bucket's record in the server's map, or nil. Queries about a bucket require it;
 	// Apply never calls it.
 	GetBucket func(bucketID protocol.BucketID) *protocol.Bucket
@@ -76,6 +78,7 @@ type Shard struct {
 	id              protocol.ShardID
 	keyPrefix       keyspace
 	onKeysChanged   func([]ChangedKey)
+	onApplied       func(uint64, *protocol.Command, *protocol.CommandResult)
 	getBucket       func(bucketID protocol.BucketID) *protocol.Bucket
 	cachedRowCount  int
 	published       atomic.Pointer[Stats]
@@ -102,7 +105,7 @@ type Shard struct {
 func New(groupID protocol.GroupID, options Options) *Shard {
 	s := &Shard{
 		id: groupID, keyPrefix: options.KeyPrefix, cachedRowCount: options.CachedRowCount,
-		onKeysChanged: options.OnKeysChanged, getBucket: options.GetBucket,
+		onKeysChanged: options.OnKeysChanged, onApplied: options.OnApplied, getBucket: options.GetBucket,
 		tombstones: cmp.Or(options.Tombstones, &TombstoneRanges{}),
 	}
 	s.published.Store(&Stats{})
@@ -192,6 +195,9 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 		t.flushDeletes()
 		if invariants.Enabled {
 			t.newChecker().checkEntry()
+		}
+		if (s.onApplied != nil) && (t.err == nil) {
+			s.onApplied(index, t.command, t.result)
 		}
 	}
 	if t.err != nil {

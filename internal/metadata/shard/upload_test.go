@@ -213,13 +213,14 @@ func TestListUploadsPagesInKeyOrder(t *testing.T) {
 	}
 	request := &protocol.ListUploadsRequest{BucketId: testBucketID, Prefix: "a", Limit: 1}
 	for index, key := range keys {
-		response, err := r.shard.ListUploads(r.db, request)
+		response, err := r.shard.ListUploads(r.db, request, allKeys{})
 		require.NoError(t, err)
 		require.Equal(t, key, response.Uploads[0].Key)
 		require.Equal(t, index < len(keys)-1, response.IsTruncated)
 		request.AfterKey, request.AfterUploadId = key, response.Uploads[0].UploadId
 	}
-	response, err := r.shard.ListUploads(r.db, &protocol.ListUploadsRequest{BucketId: testBucketID, AfterKey: "a", Limit: 1})
+	request = &protocol.ListUploadsRequest{BucketId: testBucketID, AfterKey: "a", Limit: 1}
+	response, err := r.shard.ListUploads(r.db, request, allKeys{})
 	require.NoError(t, err)
 	require.Equal(t, "a\x00", response.Uploads[0].Key)
 }
@@ -276,3 +277,7 @@ func TestLookupIsConsistentUnderConcurrentReclamation(t *testing.T) {
 	require.NoError(t, readers.Wait())
 	require.EqualValues(t, overwriteCount*stripeCount, r.shard.GetStats().DeleteQueues[1].FragmentCount)
 }
+
+type allKeys struct{ KeyScope }
+
+func (allKeys) ContainsKey(string) bool { return true }

@@ -998,7 +998,7 @@ func (x *Copy) GetRetiredIndex() uint64 {
 type Garbage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
-	// The version's bucket ID and key hash.
+	// The version's bucket ID and key hash and, from Revision2, its key.
 	Scope         []byte `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
 	AttemptId     []byte `protobuf:"bytes,3,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
