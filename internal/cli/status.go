@@ -152,6 +152,7 @@ func formatStatus(status *admin.Status) string {
 	if notice := status.DescribeRecovery(); notice != "" {
 		fmt.Fprintf(&text, "recovery:     %s\n", notice)
 	}
+	fmt.Fprintf(&text, "backup:       %s\n", status.Backup)
 	fmt.Fprintf(&text, "repair:       %d fragments rebuilt, %s/s; %d disks lost, %d draining\n",
 		repair.RepairedFragmentCount, humanize.IBytes(uint64(repair.BytesPerSecond)), repair.LostDiskCount, repair.DrainingDiskCount)
 	if status.IsRebalancingPaused {

@@ -62,6 +62,7 @@ func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 			report.RequestCount = status.AppliedIndex + lookups.directCount.Load() + lookups.forwardedCount.Load()
 			now, isConfirmed := s.options.Clock.ReadConfirmedTime()
 			report.IsReadOnly = isConfirmed && (stats.HorizonUnixMs > now.UnixMilli())
+			report.BackupAgeMs = computeBackupAgeMs(stats, now)
 			report.Repair = s.repair.GetReport(status.GroupID)
 		}
 		request.Groups = append(request.Groups, report)

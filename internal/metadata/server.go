@@ -108,6 +108,7 @@ type Server struct {
 	deletingDiskIDs sync.Map
 	tombstones      shard.TombstoneRanges
 	delays          delayHistory
+	backupTransfers backupTransfers
 }
 
 // Start recovers the local store and returns. The server then forms or joins the cluster in the background.
@@ -200,6 +201,7 @@ func (s *Server) run() error {
 	s.workers.Go(s.runSessionReplication)
 	s.startLookupForwarding()
 	s.registerHandlers()
+	s.registerBackupHandlers(nodeID)
 	s.workers.Go(func() { s.announcer.runAnnouncements(s.ctx, s.options.Server) })
 	s.options.Agent.StartHeartbeats(nodeID, s.fillHeartbeat)
 	s.isServing.Store(true)

@@ -743,7 +743,9 @@ type GroupReport struct {
 	// Counts the shard's log entries and lookups. Only differences within one term have a meaning.
 	RequestCount uint64 `protobuf:"varint,20,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	// The shard's ID horizon is ahead of the cluster's time, so it refuses writes.
-	IsReadOnly    bool `protobuf:"varint,30,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	IsReadOnly bool `protobuf:"varint,30,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	// The age of the shard's latest backup, or 0 if there has been none.
+	BackupAgeMs   uint64 `protobuf:"varint,140,opt,name=backup_age_ms,json=backupAgeMs,proto3" json:"backup_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +855,13 @@ func (x *GroupReport) GetIsReadOnly() bool {
 		return x.IsReadOnly
 	}
 	return false
+}
+
+func (x *GroupReport) GetBackupAgeMs() uint64 {
+	if x != nil {
+		return x.BackupAgeMs
+	}
+	return 0
 }
 
 // Activity holds a metadata server's counters since its process started.
@@ -2439,7 +2448,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0freclaimed_bytes\x18\t \x01(\x04R\x0ereclaimedBytes\x12+\n" +
 	"\x11unreclaimed_bytes\x18\n" +
 	" \x01(\x04R\x10unreclaimedBytes\x12(\n" +
-	"\x05class\x18< \x01(\x0e2\x12.cpstore.DiskClassR\x05class\"\xa6\x03\n" +
+	"\x05class\x18< \x01(\x0e2\x12.cpstore.DiskClassR\x05class\"\xcb\x03\n" +
 	"\vGroupReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
@@ -2453,7 +2462,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06repair\x18\t \x01(\v2\x15.cpstore.RepairReportR\x06repair\x12#\n" +
 	"\rrequest_count\x18\x14 \x01(\x04R\frequestCount\x12 \n" +
 	"\fis_read_only\x18\x1e \x01(\bR\n" +
-	"isReadOnly\"\xb8\x01\n" +
+	"isReadOnly\x12#\n" +
+	"\rbackup_age_ms\x18\x8c\x01 \x01(\x04R\vbackupAgeMs\"\xb8\x01\n" +
 	"\bActivity\x12!\n" +
 	"\fcommit_count\x18\x01 \x01(\x04R\vcommitCount\x12!\n" +
 	"\flookup_count\x18\x02 \x01(\x04R\vlookupCount\x122\n" +

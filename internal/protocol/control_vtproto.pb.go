@@ -261,6 +261,7 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.Repair = m.Repair.CloneVT()
 	r.RequestCount = m.RequestCount
 	r.IsReadOnly = m.IsReadOnly
+	r.BackupAgeMs = m.BackupAgeMs
 	if rhs := m.ReplicaIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1186,6 +1187,9 @@ func (this *GroupReport) EqualVT(that *GroupReport) bool {
 		return false
 	}
 	if this.IsReadOnly != that.IsReadOnly {
+		return false
+	}
+	if this.BackupAgeMs != that.BackupAgeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2569,6 +2573,13 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BackupAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupAgeMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.IsReadOnly {
 		i--
@@ -4354,6 +4365,9 @@ func (m *GroupReport) SizeVT() (n int) {
 	}
 	if m.IsReadOnly {
 		n += 3
+	}
+	if m.BackupAgeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupAgeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6805,6 +6819,25 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReadOnly = bool(v != 0)
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupAgeMs", wireType)
+			}
+			m.BackupAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupAgeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -58,6 +58,10 @@ const (
 	Method_GET_GENESIS        Method = 43
 	Method_COPY_READ_SESSIONS Method = 47
 	Method_GET_REQUEST_RATE   Method = 48
+	// The leader of a shard or of the control group.
+	Method_READ_BACKUP_LOG      Method = 140
+	Method_READ_BACKUP_SNAPSHOT Method = 141
+	Method_REPORT_BACKUP        Method = 142 // Shards only.
 	// Every node.
 	Method_GET_WITNESS   Method = 50
 	Method_GET_HEARTBEAT Method = 51 // Takes Empty; returns HeartbeatRequest.
@@ -113,6 +117,9 @@ var (
 		43:  "GET_GENESIS",
 		47:  "COPY_READ_SESSIONS",
 		48:  "GET_REQUEST_RATE",
+		140: "READ_BACKUP_LOG",
+		141: "READ_BACKUP_SNAPSHOT",
+		142: "REPORT_BACKUP",
 		50:  "GET_WITNESS",
 		51:  "GET_HEARTBEAT",
 		60:  "GET_MAP",
@@ -134,54 +141,57 @@ var (
 		95:  "REPORT_ACTIVITY",
 	}
 	Method_value = map[string]int32{
-		"METHOD_UNSPECIFIED": 0,
-		"WRITE_FRAGMENT":     1,
-		"READ_FRAGMENT":      2,
-		"DELETE_FRAGMENTS":   3,
-		"CHECK_FRAGMENTS":    4,
-		"REBUILD_FRAGMENTS":  5,
-		"COUNT_ORPHANS":      6,
-		"LIST_FRAGMENTS":     7,
-		"COPY_FRAGMENTS":     160,
-		"PROPOSE":            20,
-		"LOOKUP":             21,
-		"LIST_OBJECTS":       22,
-		"LIST_UPLOADS":       23,
-		"LIST_PARTS":         24,
-		"GET_OUTCOME":        25,
-		"GET_VERDICTS":       26,
-		"REPORT_FRAGMENTS":   27,
-		"CHECK_SHARD":        28,
-		"FORWARD_LOOKUPS":    29,
-		"COMPARE_DIGESTS":    34,
-		"WATCH_OBJECTS":      37,
-		"GET_BUCKET_USAGE":   96,
-		"LIST_VERSIONS":      110,
-		"WATCH_MAP":          40,
-		"RAFT_MESSAGES":      41,
-		"RAFT_SNAPSHOT":      42,
-		"GET_GENESIS":        43,
-		"COPY_READ_SESSIONS": 47,
-		"GET_REQUEST_RATE":   48,
-		"GET_WITNESS":        50,
-		"GET_HEARTBEAT":      51,
-		"GET_MAP":            60,
-		"REGISTER_NODE":      61,
-		"HEARTBEAT":          62,
-		"CREATE_BUCKET":      63,
-		"DELETE_BUCKET":      64,
-		"CREATE_KEY":         65,
-		"REVOKE_KEY":         66,
-		"DRAIN_NODE":         67,
-		"DRAIN_DISK":         68,
-		"UPDATE_SETTINGS":    69,
-		"GET_STATUS":         70,
-		"CONFIRM_RECOVERY":   75,
-		"SET_MAINTENANCE":    76,
-		"FORGET_MOUNT":       79,
-		"UPDATE_BUCKET":      90,
-		"CANCEL_DRAIN":       81,
-		"REPORT_ACTIVITY":    95,
+		"METHOD_UNSPECIFIED":   0,
+		"WRITE_FRAGMENT":       1,
+		"READ_FRAGMENT":        2,
+		"DELETE_FRAGMENTS":     3,
+		"CHECK_FRAGMENTS":      4,
+		"REBUILD_FRAGMENTS":    5,
+		"COUNT_ORPHANS":        6,
+		"LIST_FRAGMENTS":       7,
+		"COPY_FRAGMENTS":       160,
+		"PROPOSE":              20,
+		"LOOKUP":               21,
+		"LIST_OBJECTS":         22,
+		"LIST_UPLOADS":         23,
+		"LIST_PARTS":           24,
+		"GET_OUTCOME":          25,
+		"GET_VERDICTS":         26,
+		"REPORT_FRAGMENTS":     27,
+		"CHECK_SHARD":          28,
+		"FORWARD_LOOKUPS":      29,
+		"COMPARE_DIGESTS":      34,
+		"WATCH_OBJECTS":        37,
+		"GET_BUCKET_USAGE":     96,
+		"LIST_VERSIONS":        110,
+		"WATCH_MAP":            40,
+		"RAFT_MESSAGES":        41,
+		"RAFT_SNAPSHOT":        42,
+		"GET_GENESIS":          43,
+		"COPY_READ_SESSIONS":   47,
+		"GET_REQUEST_RATE":     48,
+		"READ_BACKUP_LOG":      140,
+		"READ_BACKUP_SNAPSHOT": 141,
+		"REPORT_BACKUP":        142,
+		"GET_WITNESS":          50,
+		"GET_HEARTBEAT":        51,
+		"GET_MAP":              60,
+		"REGISTER_NODE":        61,
+		"HEARTBEAT":            62,
+		"CREATE_BUCKET":        63,
+		"DELETE_BUCKET":        64,
+		"CREATE_KEY":           65,
+		"REVOKE_KEY":           66,
+		"DRAIN_NODE":           67,
+		"DRAIN_DISK":           68,
+		"UPDATE_SETTINGS":      69,
+		"GET_STATUS":           70,
+		"CONFIRM_RECOVERY":     75,
+		"SET_MAINTENANCE":      76,
+		"FORGET_MOUNT":         79,
+		"UPDATE_BUCKET":        90,
+		"CANCEL_DRAIN":         81,
+		"REPORT_ACTIVITY":      95,
 	}
 )
 
@@ -739,7 +749,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x0eaccepts_timing\x18\b \x01(\bR\racceptsTiming\"9\n" +
 	"\x06Caller\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress*\x8b\a\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress*\xd0\a\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -771,7 +781,10 @@ const file_rpc_proto_rawDesc = "" +
 	"\rRAFT_SNAPSHOT\x10*\x12\x0f\n" +
 	"\vGET_GENESIS\x10+\x12\x16\n" +
 	"\x12COPY_READ_SESSIONS\x10/\x12\x14\n" +
-	"\x10GET_REQUEST_RATE\x100\x12\x0f\n" +
+	"\x10GET_REQUEST_RATE\x100\x12\x14\n" +
+	"\x0fREAD_BACKUP_LOG\x10\x8c\x01\x12\x19\n" +
+	"\x14READ_BACKUP_SNAPSHOT\x10\x8d\x01\x12\x12\n" +
+	"\rREPORT_BACKUP\x10\x8e\x01\x12\x0f\n" +
 	"\vGET_WITNESS\x102\x12\x11\n" +
 	"\rGET_HEARTBEAT\x103\x12\v\n" +
 	"\aGET_MAP\x10<\x12\x11\n" +

@@ -129,6 +129,7 @@ type Command struct {
 	//	*Command_IndexAttempts
 	//	*Command_CompactIndex
 	//	*Command_RecordAudits
+	//	*Command_RecordBackup
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -455,6 +456,15 @@ func (x *Command) GetRecordAudits() *RecordAudits {
 	return nil
 }
 
+func (x *Command) GetRecordBackup() *RecordBackup {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RecordBackup); ok {
+			return x.RecordBackup
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -555,6 +565,10 @@ type Command_RecordAudits struct {
 	RecordAudits *RecordAudits `protobuf:"bytes,48,opt,name=record_audits,json=recordAudits,proto3,oneof"`
 }
 
+type Command_RecordBackup struct {
+	RecordBackup *RecordBackup `protobuf:"bytes,140,opt,name=record_backup,json=recordBackup,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Operation() {}
 
 func (*Command_Delete) isCommand_Operation() {}
@@ -601,6 +615,70 @@ func (*Command_CompactIndex) isCommand_Operation() {}
 
 func (*Command_RecordAudits) isCommand_Operation() {}
 
+func (*Command_RecordBackup) isCommand_Operation() {}
+
+// RecordBackup records a ReportBackupRequest. It needs Revision2.
+type RecordBackup struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	UnixMs int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// A following backup holds every entry from before shard_time_ms.
+	IsFollowing   bool   `protobuf:"varint,2,opt,name=is_following,json=isFollowing,proto3" json:"is_following,omitempty"`
+	ShardTimeMs   uint64 `protobuf:"varint,3,opt,name=shard_time_ms,json=shardTimeMs,proto3" json:"shard_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordBackup) Reset() {
+	*x = RecordBackup{}
+	mi := &file_shard_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordBackup) ProtoMessage() {}
+
+func (x *RecordBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordBackup.ProtoReflect.Descriptor instead.
+func (*RecordBackup) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RecordBackup) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *RecordBackup) GetIsFollowing() bool {
+	if x != nil {
+		return x.IsFollowing
+	}
+	return false
+}
+
+func (x *RecordBackup) GetShardTimeMs() uint64 {
+	if x != nil {
+		return x.ShardTimeMs
+	}
+	return 0
+}
+
 // BucketStamp holds the fields of a Bucket, from the leader's map, that tell a shard how a deletion ended.
 type BucketStamp struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -613,7 +691,7 @@ type BucketStamp struct {
 
 func (x *BucketStamp) Reset() {
 	*x = BucketStamp{}
-	mi := &file_shard_proto_msgTypes[1]
+	mi := &file_shard_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +703,7 @@ func (x *BucketStamp) String() string {
 func (*BucketStamp) ProtoMessage() {}
 
 func (x *BucketStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[1]
+	mi := &file_shard_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +716,7 @@ func (x *BucketStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketStamp.ProtoReflect.Descriptor instead.
 func (*BucketStamp) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{1}
+	return file_shard_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BucketStamp) GetEpoch() uint64 {
@@ -676,7 +754,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_shard_proto_msgTypes[2]
+	mi := &file_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +766,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[2]
+	mi := &file_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +779,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{2}
+	return file_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CommandResult) GetError() *Error {
@@ -745,7 +823,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_shard_proto_msgTypes[3]
+	mi := &file_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +835,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[3]
+	mi := &file_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +848,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{3}
+	return file_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Commit) GetWrite() *Write {
@@ -840,7 +918,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +930,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +943,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{4}
+	return file_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Delete) GetWrite() *Write {
@@ -892,7 +970,7 @@ type ResolveWrite struct {
 
 func (x *ResolveWrite) Reset() {
 	*x = ResolveWrite{}
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +982,7 @@ func (x *ResolveWrite) String() string {
 func (*ResolveWrite) ProtoMessage() {}
 
 func (x *ResolveWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +995,7 @@ func (x *ResolveWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveWrite.ProtoReflect.Descriptor instead.
 func (*ResolveWrite) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{5}
+	return file_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ResolveWrite) GetWrite() *Write {
@@ -936,7 +1014,7 @@ type CreateUpload struct {
 
 func (x *CreateUpload) Reset() {
 	*x = CreateUpload{}
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1026,7 @@ func (x *CreateUpload) String() string {
 func (*CreateUpload) ProtoMessage() {}
 
 func (x *CreateUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1039,7 @@ func (x *CreateUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUpload.ProtoReflect.Descriptor instead.
 func (*CreateUpload) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{6}
+	return file_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CreateUpload) GetUpload() *Upload {
@@ -983,7 +1061,7 @@ type AttachAttempt struct {
 
 func (x *AttachAttempt) Reset() {
 	*x = AttachAttempt{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1073,7 @@ func (x *AttachAttempt) String() string {
 func (*AttachAttempt) ProtoMessage() {}
 
 func (x *AttachAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1086,7 @@ func (x *AttachAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachAttempt.ProtoReflect.Descriptor instead.
 func (*AttachAttempt) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AttachAttempt) GetUploadId() []byte {
@@ -1043,7 +1121,7 @@ type FinishPart struct {
 
 func (x *FinishPart) Reset() {
 	*x = FinishPart{}
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1133,7 @@ func (x *FinishPart) String() string {
 func (*FinishPart) ProtoMessage() {}
 
 func (x *FinishPart) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1146,7 @@ func (x *FinishPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishPart.ProtoReflect.Descriptor instead.
 func (*FinishPart) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{8}
+	return file_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FinishPart) GetUploadId() []byte {
@@ -1096,7 +1174,7 @@ type RenewUpload struct {
 
 func (x *RenewUpload) Reset() {
 	*x = RenewUpload{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1186,7 @@ func (x *RenewUpload) String() string {
 func (*RenewUpload) ProtoMessage() {}
 
 func (x *RenewUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1199,7 @@ func (x *RenewUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewUpload.ProtoReflect.Descriptor instead.
 func (*RenewUpload) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RenewUpload) GetUploadId() []byte {
@@ -1147,7 +1225,7 @@ type AbortUpload struct {
 
 func (x *AbortUpload) Reset() {
 	*x = AbortUpload{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1237,7 @@ func (x *AbortUpload) String() string {
 func (*AbortUpload) ProtoMessage() {}
 
 func (x *AbortUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1250,7 @@ func (x *AbortUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUpload.ProtoReflect.Descriptor instead.
 func (*AbortUpload) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AbortUpload) GetUploadId() []byte {
@@ -1199,7 +1277,7 @@ type SetTags struct {
 
 func (x *SetTags) Reset() {
 	*x = SetTags{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1289,7 @@ func (x *SetTags) String() string {
 func (*SetTags) ProtoMessage() {}
 
 func (x *SetTags) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1302,7 @@ func (x *SetTags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTags.ProtoReflect.Descriptor instead.
 func (*SetTags) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetTags) GetVersion() uint64 {
@@ -1278,7 +1356,7 @@ type ExtendRead struct {
 
 func (x *ExtendRead) Reset() {
 	*x = ExtendRead{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1368,7 @@ func (x *ExtendRead) String() string {
 func (*ExtendRead) ProtoMessage() {}
 
 func (x *ExtendRead) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1381,7 @@ func (x *ExtendRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendRead.ProtoReflect.Descriptor instead.
 func (*ExtendRead) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExtendRead) GetVersion() uint64 {
@@ -1346,7 +1424,7 @@ type AbortAttempts struct {
 
 func (x *AbortAttempts) Reset() {
 	*x = AbortAttempts{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1436,7 @@ func (x *AbortAttempts) String() string {
 func (*AbortAttempts) ProtoMessage() {}
 
 func (x *AbortAttempts) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1449,7 @@ func (x *AbortAttempts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortAttempts.ProtoReflect.Descriptor instead.
 func (*AbortAttempts) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AbortAttempts) GetAttemptIds() [][]byte {
@@ -1402,7 +1480,7 @@ type ReplaceFragments struct {
 
 func (x *ReplaceFragments) Reset() {
 	*x = ReplaceFragments{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1492,7 @@ func (x *ReplaceFragments) String() string {
 func (*ReplaceFragments) ProtoMessage() {}
 
 func (x *ReplaceFragments) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1505,7 @@ func (x *ReplaceFragments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceFragments.ProtoReflect.Descriptor instead.
 func (*ReplaceFragments) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplaceFragments) GetExpected() *Stripe {
@@ -1470,7 +1548,7 @@ type SealBucket struct {
 
 func (x *SealBucket) Reset() {
 	*x = SealBucket{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1560,7 @@ func (x *SealBucket) String() string {
 func (*SealBucket) ProtoMessage() {}
 
 func (x *SealBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1573,7 @@ func (x *SealBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealBucket.ProtoReflect.Descriptor instead.
 func (*SealBucket) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SealBucket) GetGeneration() uint64 {
@@ -1524,7 +1602,7 @@ type SyncBucket struct {
 
 func (x *SyncBucket) Reset() {
 	*x = SyncBucket{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1614,7 @@ func (x *SyncBucket) String() string {
 func (*SyncBucket) ProtoMessage() {}
 
 func (x *SyncBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1627,7 @@ func (x *SyncBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncBucket.ProtoReflect.Descriptor instead.
 func (*SyncBucket) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SyncBucket) GetMinPolicyEpoch() uint64 {
@@ -1568,7 +1646,7 @@ type UnsealBucket struct {
 
 func (x *UnsealBucket) Reset() {
 	*x = UnsealBucket{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1658,7 @@ func (x *UnsealBucket) String() string {
 func (*UnsealBucket) ProtoMessage() {}
 
 func (x *UnsealBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1671,7 @@ func (x *UnsealBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsealBucket.ProtoReflect.Descriptor instead.
 func (*UnsealBucket) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UnsealBucket) GetGeneration() uint64 {
@@ -1619,7 +1697,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1709,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1722,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Tick) GetPreviousIndex() uint64 {
@@ -1706,7 +1784,7 @@ type FenceDisks struct {
 
 func (x *FenceDisks) Reset() {
 	*x = FenceDisks{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1796,7 @@ func (x *FenceDisks) String() string {
 func (*FenceDisks) ProtoMessage() {}
 
 func (x *FenceDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1809,7 @@ func (x *FenceDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceDisks.ProtoReflect.Descriptor instead.
 func (*FenceDisks) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FenceDisks) GetDrainingDiskIds() []DiskID {
@@ -1773,7 +1851,7 @@ type AcknowledgeDeletes struct {
 
 func (x *AcknowledgeDeletes) Reset() {
 	*x = AcknowledgeDeletes{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1863,7 @@ func (x *AcknowledgeDeletes) String() string {
 func (*AcknowledgeDeletes) ProtoMessage() {}
 
 func (x *AcknowledgeDeletes) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1876,7 @@ func (x *AcknowledgeDeletes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeDeletes.ProtoReflect.Descriptor instead.
 func (*AcknowledgeDeletes) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AcknowledgeDeletes) GetDiskIds() []DiskID {
@@ -1826,7 +1904,7 @@ type IndexAttempts struct {
 
 func (x *IndexAttempts) Reset() {
 	*x = IndexAttempts{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1916,7 @@ func (x *IndexAttempts) String() string {
 func (*IndexAttempts) ProtoMessage() {}
 
 func (x *IndexAttempts) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1929,7 @@ func (x *IndexAttempts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexAttempts.ProtoReflect.Descriptor instead.
 func (*IndexAttempts) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IndexAttempts) GetEndUnixMs() int64 {
@@ -1872,7 +1950,7 @@ type CompactIndex struct {
 
 func (x *CompactIndex) Reset() {
 	*x = CompactIndex{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1962,7 @@ func (x *CompactIndex) String() string {
 func (*CompactIndex) ProtoMessage() {}
 
 func (x *CompactIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1975,7 @@ func (x *CompactIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactIndex.ProtoReflect.Descriptor instead.
 func (*CompactIndex) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CompactIndex) GetDiskId() DiskID {
@@ -1928,7 +2006,7 @@ type RecordAudits struct {
 
 func (x *RecordAudits) Reset() {
 	*x = RecordAudits{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2018,7 @@ func (x *RecordAudits) String() string {
 func (*RecordAudits) ProtoMessage() {}
 
 func (x *RecordAudits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2031,7 @@ func (x *RecordAudits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordAudits.ProtoReflect.Descriptor instead.
 func (*RecordAudits) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecordAudits) GetAuditedDisks() []*AuditedDisk {
@@ -1988,7 +2066,7 @@ type AuditedDisk struct {
 
 func (x *AuditedDisk) Reset() {
 	*x = AuditedDisk{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2078,7 @@ func (x *AuditedDisk) String() string {
 func (*AuditedDisk) ProtoMessage() {}
 
 func (x *AuditedDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2091,7 @@ func (x *AuditedDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditedDisk.ProtoReflect.Descriptor instead.
 func (*AuditedDisk) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AuditedDisk) GetDiskId() DiskID {
@@ -2064,7 +2142,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2154,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2167,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{25}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LookupRequest) GetBucketId() BucketID {
@@ -2208,7 +2286,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2298,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2311,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{26}
+	return file_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LookupResponse) GetObject() *Object {
@@ -2282,7 +2360,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\x0fretention.proto\x1a\trpc.proto\"\x90\x0e\n" +
+	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\x0fretention.proto\x1a\trpc.proto\"\xcf\x0e\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -2323,8 +2401,13 @@ const file_shard_proto_rawDesc = "" +
 	"syncBucket\x12?\n" +
 	"\x0eindex_attempts\x18. \x01(\v2\x16.cpstore.IndexAttemptsH\x00R\rindexAttempts\x12<\n" +
 	"\rcompact_index\x18/ \x01(\v2\x15.cpstore.CompactIndexH\x00R\fcompactIndex\x12<\n" +
-	"\rrecord_audits\x180 \x01(\v2\x15.cpstore.RecordAuditsH\x00R\frecordAuditsB\v\n" +
-	"\toperation\"s\n" +
+	"\rrecord_audits\x180 \x01(\v2\x15.cpstore.RecordAuditsH\x00R\frecordAudits\x12=\n" +
+	"\rrecord_backup\x18\x8c\x01 \x01(\v2\x15.cpstore.RecordBackupH\x00R\frecordBackupB\v\n" +
+	"\toperation\"n\n" +
+	"\fRecordBackup\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12!\n" +
+	"\fis_following\x18\x02 \x01(\bR\visFollowing\x12\"\n" +
+	"\rshard_time_ms\x18\x03 \x01(\x04R\vshardTimeMs\"s\n" +
 	"\vBucketStamp\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fseal_generation\x18\x02 \x01(\x04R\x0esealGeneration\x12%\n" +
@@ -2475,103 +2558,105 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_shard_proto_goTypes = []any{
 	(ReadStep)(0),              // 0: cpstore.ReadStep
 	(*Command)(nil),            // 1: cpstore.Command
-	(*BucketStamp)(nil),        // 2: cpstore.BucketStamp
-	(*CommandResult)(nil),      // 3: cpstore.CommandResult
-	(*Commit)(nil),             // 4: cpstore.Commit
-	(*Delete)(nil),             // 5: cpstore.Delete
-	(*ResolveWrite)(nil),       // 6: cpstore.ResolveWrite
-	(*CreateUpload)(nil),       // 7: cpstore.CreateUpload
-	(*AttachAttempt)(nil),      // 8: cpstore.AttachAttempt
-	(*FinishPart)(nil),         // 9: cpstore.FinishPart
-	(*RenewUpload)(nil),        // 10: cpstore.RenewUpload
-	(*AbortUpload)(nil),        // 11: cpstore.AbortUpload
-	(*SetTags)(nil),            // 12: cpstore.SetTags
-	(*ExtendRead)(nil),         // 13: cpstore.ExtendRead
-	(*AbortAttempts)(nil),      // 14: cpstore.AbortAttempts
-	(*ReplaceFragments)(nil),   // 15: cpstore.ReplaceFragments
-	(*SealBucket)(nil),         // 16: cpstore.SealBucket
-	(*SyncBucket)(nil),         // 17: cpstore.SyncBucket
-	(*UnsealBucket)(nil),       // 18: cpstore.UnsealBucket
-	(*Tick)(nil),               // 19: cpstore.Tick
-	(*FenceDisks)(nil),         // 20: cpstore.FenceDisks
-	(*AcknowledgeDeletes)(nil), // 21: cpstore.AcknowledgeDeletes
-	(*IndexAttempts)(nil),      // 22: cpstore.IndexAttempts
-	(*CompactIndex)(nil),       // 23: cpstore.CompactIndex
-	(*RecordAudits)(nil),       // 24: cpstore.RecordAudits
-	(*AuditedDisk)(nil),        // 25: cpstore.AuditedDisk
-	(*LookupRequest)(nil),      // 26: cpstore.LookupRequest
-	(*LookupResponse)(nil),     // 27: cpstore.LookupResponse
-	(*RetentionPolicy)(nil),    // 28: cpstore.RetentionPolicy
-	(*Caller)(nil),             // 29: cpstore.Caller
-	(*Undelete)(nil),           // 30: cpstore.Undelete
-	(*DeleteVersion)(nil),      // 31: cpstore.DeleteVersion
-	(*Error)(nil),              // 32: cpstore.Error
-	(*Outcome)(nil),            // 33: cpstore.Outcome
-	(*Write)(nil),              // 34: cpstore.Write
-	(*Condition)(nil),          // 35: cpstore.Condition
-	(*Object)(nil),             // 36: cpstore.Object
-	(*Stripe)(nil),             // 37: cpstore.Stripe
-	(*Part)(nil),               // 38: cpstore.Part
-	(*Upload)(nil),             // 39: cpstore.Upload
-	(*LookupRoute)(nil),        // 40: cpstore.LookupRoute
+	(*RecordBackup)(nil),       // 2: cpstore.RecordBackup
+	(*BucketStamp)(nil),        // 3: cpstore.BucketStamp
+	(*CommandResult)(nil),      // 4: cpstore.CommandResult
+	(*Commit)(nil),             // 5: cpstore.Commit
+	(*Delete)(nil),             // 6: cpstore.Delete
+	(*ResolveWrite)(nil),       // 7: cpstore.ResolveWrite
+	(*CreateUpload)(nil),       // 8: cpstore.CreateUpload
+	(*AttachAttempt)(nil),      // 9: cpstore.AttachAttempt
+	(*FinishPart)(nil),         // 10: cpstore.FinishPart
+	(*RenewUpload)(nil),        // 11: cpstore.RenewUpload
+	(*AbortUpload)(nil),        // 12: cpstore.AbortUpload
+	(*SetTags)(nil),            // 13: cpstore.SetTags
+	(*ExtendRead)(nil),         // 14: cpstore.ExtendRead
+	(*AbortAttempts)(nil),      // 15: cpstore.AbortAttempts
+	(*ReplaceFragments)(nil),   // 16: cpstore.ReplaceFragments
+	(*SealBucket)(nil),         // 17: cpstore.SealBucket
+	(*SyncBucket)(nil),         // 18: cpstore.SyncBucket
+	(*UnsealBucket)(nil),       // 19: cpstore.UnsealBucket
+	(*Tick)(nil),               // 20: cpstore.Tick
+	(*FenceDisks)(nil),         // 21: cpstore.FenceDisks
+	(*AcknowledgeDeletes)(nil), // 22: cpstore.AcknowledgeDeletes
+	(*IndexAttempts)(nil),      // 23: cpstore.IndexAttempts
+	(*CompactIndex)(nil),       // 24: cpstore.CompactIndex
+	(*RecordAudits)(nil),       // 25: cpstore.RecordAudits
+	(*AuditedDisk)(nil),        // 26: cpstore.AuditedDisk
+	(*LookupRequest)(nil),      // 27: cpstore.LookupRequest
+	(*LookupResponse)(nil),     // 28: cpstore.LookupResponse
+	(*RetentionPolicy)(nil),    // 29: cpstore.RetentionPolicy
+	(*Caller)(nil),             // 30: cpstore.Caller
+	(*Undelete)(nil),           // 31: cpstore.Undelete
+	(*DeleteVersion)(nil),      // 32: cpstore.DeleteVersion
+	(*Error)(nil),              // 33: cpstore.Error
+	(*Outcome)(nil),            // 34: cpstore.Outcome
+	(*Write)(nil),              // 35: cpstore.Write
+	(*Condition)(nil),          // 36: cpstore.Condition
+	(*Object)(nil),             // 37: cpstore.Object
+	(*Stripe)(nil),             // 38: cpstore.Stripe
+	(*Part)(nil),               // 39: cpstore.Part
+	(*Upload)(nil),             // 40: cpstore.Upload
+	(*LookupRoute)(nil),        // 41: cpstore.LookupRoute
 }
 var file_shard_proto_depIdxs = []int32{
-	2,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
-	28, // 1: cpstore.Command.retention_policy:type_name -> cpstore.RetentionPolicy
-	29, // 2: cpstore.Command.caller:type_name -> cpstore.Caller
-	4,  // 3: cpstore.Command.commit:type_name -> cpstore.Commit
-	5,  // 4: cpstore.Command.delete:type_name -> cpstore.Delete
-	6,  // 5: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
-	7,  // 6: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
-	8,  // 7: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
-	9,  // 8: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
-	10, // 9: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
-	11, // 10: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
-	12, // 11: cpstore.Command.set_tags:type_name -> cpstore.SetTags
-	30, // 12: cpstore.Command.undelete:type_name -> cpstore.Undelete
-	31, // 13: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
-	13, // 14: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
-	14, // 15: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
-	15, // 16: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
-	16, // 17: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
-	18, // 18: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
-	19, // 19: cpstore.Command.tick:type_name -> cpstore.Tick
-	20, // 20: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
-	21, // 21: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
-	17, // 22: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
-	22, // 23: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
-	23, // 24: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
-	24, // 25: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
-	32, // 26: cpstore.CommandResult.error:type_name -> cpstore.Error
-	33, // 27: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	27, // 28: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
-	34, // 29: cpstore.Commit.write:type_name -> cpstore.Write
-	35, // 30: cpstore.Commit.condition:type_name -> cpstore.Condition
-	36, // 31: cpstore.Commit.object:type_name -> cpstore.Object
-	37, // 32: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	38, // 33: cpstore.Commit.parts:type_name -> cpstore.Part
-	34, // 34: cpstore.Delete.write:type_name -> cpstore.Write
-	35, // 35: cpstore.Delete.condition:type_name -> cpstore.Condition
-	34, // 36: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	39, // 37: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	37, // 38: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	38, // 39: cpstore.FinishPart.part:type_name -> cpstore.Part
-	37, // 40: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	25, // 41: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
-	0,  // 42: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
-	36, // 43: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	37, // 44: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	38, // 45: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	40, // 46: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	3,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
+	29, // 1: cpstore.Command.retention_policy:type_name -> cpstore.RetentionPolicy
+	30, // 2: cpstore.Command.caller:type_name -> cpstore.Caller
+	5,  // 3: cpstore.Command.commit:type_name -> cpstore.Commit
+	6,  // 4: cpstore.Command.delete:type_name -> cpstore.Delete
+	7,  // 5: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
+	8,  // 6: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
+	9,  // 7: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
+	10, // 8: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
+	11, // 9: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
+	12, // 10: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
+	13, // 11: cpstore.Command.set_tags:type_name -> cpstore.SetTags
+	31, // 12: cpstore.Command.undelete:type_name -> cpstore.Undelete
+	32, // 13: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
+	14, // 14: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
+	15, // 15: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
+	16, // 16: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
+	17, // 17: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
+	19, // 18: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
+	20, // 19: cpstore.Command.tick:type_name -> cpstore.Tick
+	21, // 20: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
+	22, // 21: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
+	18, // 22: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
+	23, // 23: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
+	24, // 24: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
+	25, // 25: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
+	2,  // 26: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
+	33, // 27: cpstore.CommandResult.error:type_name -> cpstore.Error
+	34, // 28: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	28, // 29: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	35, // 30: cpstore.Commit.write:type_name -> cpstore.Write
+	36, // 31: cpstore.Commit.condition:type_name -> cpstore.Condition
+	37, // 32: cpstore.Commit.object:type_name -> cpstore.Object
+	38, // 33: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	39, // 34: cpstore.Commit.parts:type_name -> cpstore.Part
+	35, // 35: cpstore.Delete.write:type_name -> cpstore.Write
+	36, // 36: cpstore.Delete.condition:type_name -> cpstore.Condition
+	35, // 37: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	40, // 38: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	38, // 39: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	39, // 40: cpstore.FinishPart.part:type_name -> cpstore.Part
+	38, // 41: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	26, // 42: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	0,  // 43: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
+	37, // 44: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	38, // 45: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	39, // 46: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	41, // 47: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -2606,6 +2691,7 @@ func file_shard_proto_init() {
 		(*Command_IndexAttempts)(nil),
 		(*Command_CompactIndex)(nil),
 		(*Command_RecordAudits)(nil),
+		(*Command_RecordBackup)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2613,7 +2699,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -58,6 +58,7 @@ type Status struct {
 	Capacity    Capacity    `json:"capacity"`
 	Repair      Repair      `json:"repair"`
 	Reclamation Reclamation `json:"reclamation"`
+	Backup      Backup      `json:"backup"`
 	// Clients is nil if no client has reported recently.
 	Clients *ClientActivity `json:"clients,omitempty"`
 	Drains  []DrainProgress `json:"drains,omitempty"`
@@ -263,6 +264,7 @@ func (s *Status) addGroup(view *clustermap.View, group *protocol.GroupStatus, un
 	s.ObjectCount += report.GetObjectCount()
 	s.ObjectBytes += report.GetObjectBytes()
 	s.Reclamation.QueuedDeleteCount += report.GetQueuedDeleteCount()
+	s.Backup.addShard(report)
 	if report.GetIsReadOnly() {
 		s.ReadOnlyShardCount++
 	}

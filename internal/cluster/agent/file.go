@@ -8,9 +8,6 @@ import (
 	"hash/crc32"
 	"io/fs"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
-
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -83,25 +80,12 @@ func (a *Agent) loadFile(name string, message rpc.Message) (bool, error) {
 	return true, nil
 }
 
-// saveFile replaces a file atomically and durably.
+// saveFile replaces a file atomically and durably. Only its owner can read it, because the map holds secrets.
 func (a *Agent) saveFile(name string, message rpc.Message) error {
 	data, err := encodeFile(a.options.ClusterID, message)
 	if err != nil {
 		return err
 	}
-	return filesystem.ReplaceFile(privateFS{a.options.FS}, a.options.FS.PathJoin(a.options.Directory, name), data)
-}
-
-// privateFS restricts new files to their owner, because the map holds secrets.
-type privateFS struct{ vfs.FS }
-
-func (p privateFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := p.FS.Create(name, category)
-	if err != nil || file.Fd() == vfs.InvalidFd {
-		return file, err
-	}
-	if err := unix.Fchmod(int(file.Fd()), 0o600); err != nil {
-		return nil, errors.Join(fmt.Errorf("chmod %s: %w", name, err), file.Close())
-	}
-	return file, nil
+	fileSystem := filesystem.PrivateFS{FS: a.options.FS}
+	return filesystem.ReplaceFile(fileSystem, fileSystem.PathJoin(a.options.Directory, name), data)
 }

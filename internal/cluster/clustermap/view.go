@@ -45,6 +45,9 @@ func (v *View) Apply(delta *protocol.ClusterMap) (*View, error) {
 	return v.merge(delta), nil
 }
 
+// GenesisID returns ClusterMap.genesis_id.
+func (v *View) GenesisID() uint64 { return v.genesisID }
+
 // IsForeign reports whether delta descends from another genesis than v. v may be nil.
 func (v *View) IsForeign(delta *protocol.ClusterMap) bool {
 	return v != nil && delta.GetGenesisId() != 0 && delta.GenesisId != v.genesisID

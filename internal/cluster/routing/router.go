@@ -105,6 +105,9 @@ func (r *Router) start() {
 // Pool returns the router's connections.
 func (r *Router) Pool() *rpc.Pool { return r.pool }
 
+// GetClusterID returns Options.ClusterID.
+func (r *Router) GetClusterID() string { return r.options.ClusterID }
+
 // GetRetryCount returns the number of tries of CallGroup that failed with a retryable error.
 func (r *Router) GetRetryCount() int64 { return r.retryCount.Load() }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,6 +56,47 @@ type File struct {
 // GetSizeBytes returns the size of the copy's files.
 func (g Group) GetSizeBytes() int64 { return g.Snapshot.SizeBytes + g.Log.SizeBytes }
 
+func (g Group) listFileNames() []string { return []string{g.Snapshot.Name, g.Log.Name} }
+
+// GetSizeBytes returns the size of all copies.
+func (m Manifest) GetSizeBytes() (total int64) {
+	for _, group := range m.Groups {
+		total += group.GetSizeBytes()
+	}
+	return total
+}
+
+// GetTime returns the oldest Group.Time, or the zero time if a group has no copy.
+func (m Manifest) GetTime() time.Time {
+	var times []time.Time
+	for _, groupID := range m.listGroupIDs() {
+		times = append(times, m.Groups[groupID].Time)
+	}
+	return slices.MinFunc(times, time.Time.Compare)
+}
+
+// listGroupIDs returns the ID of every shard of the cluster, followed by that of the control group.
+func (m Manifest) listGroupIDs() (groupIDs []protocol.GroupID) {
+	for shardID := range protocol.ShardID(m.ShardCount) {
+		groupIDs = append(groupIDs, shardID)
+	}
+	return append(groupIDs, protocol.ControlGroupID)
+}
+
+func (m Manifest) validate() error {
+	if (m.ShardCount < 1) || (m.ShardCount > protocol.MaxShardCount) || (m.Groups == nil) {
+		return fmt.Errorf("%w: groups is missing, or shard_count %d is out of range", ErrCorrupt, m.ShardCount)
+	}
+	for _, group := range m.Groups {
+		for _, name := range group.listFileNames() {
+			if !recordFilePattern.MatchString(name) {
+				return fmt.Errorf("%w: %q is not the name of a record file", ErrCorrupt, name)
+			}
+		}
+	}
+	return nil
+}
+
 // manifestEnvelope is the content of manifestFileName.
 type manifestEnvelope struct {
 	FormatVersion int `json:"format_version"`
@@ -92,7 +134,23 @@ func decodeManifest(contents []byte) (Manifest, error) {
 	}
 	var manifest Manifest
 	err = json.Unmarshal(envelope.Manifest, &manifest)
-	return manifest, err
+	if err != nil {
+		return Manifest{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return manifest, manifest.validate()
+}
+
+func writeManifest(fileSystem vfs.FS, directory string, manifest Manifest) error {
+	encoded, err := json.Marshal(manifest)
+	if err != nil {
+		return err
+	}
+	checksum := codec.ComputeChecksum(0, encoded)
+	contents, err := json.Marshal(manifestEnvelope{FormatVersion: formatVersion, Checksum: checksum, Manifest: encoded})
+	if err != nil {
+		return err
+	}
+	return filesystem.ReplaceFile(fileSystem, fileSystem.PathJoin(directory, manifestFileName), append(contents, '\n'))
 }
 
 func formatGroupName(groupID protocol.GroupID) string {

@@ -8,6 +8,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
 )
 
@@ -68,3 +70,32 @@ func readRecord(source io.Reader, buffer []byte, previousChecksum uint32) (paylo
 	}
 	return payload, checksum, nil
 }
+
+// recordWriter appends records to the prefix of a file that its File describes, and updates that.
+type recordWriter struct {
+	output vfs.File
+	File
+}
+
+// appendRecord ignores an empty payload. It may modify payload.
+func (w *recordWriter) appendRecord(payload []byte) error {
+	if len(payload) == 0 {
+		return nil
+	}
+	checksum := codec.ComputeChecksum(w.Checksum, payload)
+	header := binary.LittleEndian.AppendUint32(nil, uint32(len(payload)))
+	header = binary.LittleEndian.AppendUint32(header, checksum)
+	_, err := w.output.WriteAt(header, w.SizeBytes)
+	if err == nil {
+		_, err = w.output.WriteAt(payload, w.SizeBytes+recordHeaderBytes)
+	}
+	if err != nil {
+		return err
+	}
+	w.SizeBytes += recordHeaderBytes + int64(len(payload))
+	w.Checksum = checksum
+	return nil
+}
+
+// close makes the records durable.
+func (w *recordWriter) close() error { return errors.Join(w.output.Sync(), w.output.Close()) }

@@ -59,6 +59,8 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		{"read_only_shards", "Shards whose ID horizon is in the future.", float64(status.ReadOnlyShardCount)},
 		{"unconfirmed_recovery_shards", "Recovered shards that delete no fragment until an operator confirms.",
 			float64(status.UnconfirmedRecoveryShardCount)},
+		{"backup_age_seconds", "Age of the latest metadata backup, at its oldest shard.",
+			status.Backup.GetAgeSeconds()},
 		{"client_operations_per_second", "Operations that clients report.", clients.OperationsPerSecond},
 		{"client_failures_per_second", "Operations that the cluster made fail.", clients.FailuresPerSecond},
 		{"client_written_bytes_per_second", "Object data that clients write.", clients.WrittenBytesPerSecond},

@@ -169,22 +169,6 @@ func (h *Host) replayLog(original *group) error {
 	})
 }
 
-// commitEntries applies entries to db in one batch, and publishes the result.
-func commitEntries(db *pebble.DB, machine StateMachine, entries []*raftpb.Entry) error {
-	batch := db.NewIndexedBatch()
-	defer batch.Close()
-	err := replayEntries(batch, machine, entries)
-	if err != nil {
-		return err
-	}
-	err = batch.Commit(pebble.NoSync)
-	if err != nil {
-		return err
-	}
-	machine.Publish()
-	return nil
-}
-
 // readUnappliedEntries passes them to consume in order, about salvageBatchBytes at a time.
 func readUnappliedEntries(g *group, consume func([]*raftpb.Entry) error) error {
 	for index, lastIndex := g.appliedIndex.Load()+1, g.log.GetLastIndex(); index <= lastIndex; {
@@ -197,19 +181,6 @@ func readUnappliedEntries(g *group, consume func([]*raftpb.Entry) error) error {
 			return err
 		}
 		index += uint64(len(entries))
-	}
-	return nil
-}
-
-func replayEntries(batch *pebble.Batch, machine StateMachine, entries []*raftpb.Entry) error {
-	for _, entry := range entries {
-		if (entry.GetType() != raftpb.EntryNormal) || (len(entry.Data) == 0) {
-			continue
-		}
-		_, err := machine.Apply(batch, entry.GetIndex(), entry.Data)
-		if err != nil {
-			return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
-		}
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -92,25 +91,34 @@ func (l *eventLoop) startSnapshot(g *group, message *raftpb.Message) {
 	})
 }
 
-// sendSnapshot streams a group's keys, of which the applied state is the first.
-func (h *Host) sendSnapshot(g *group, term, replicaID uint64, sentBytes *atomic.Int64) (err error) {
+// openGroupIterator returns an iterator over a group's present keys, positioned at the first: the applied state.
+func (h *Host) openGroupIterator(groupID protocol.GroupID) (*pebble.Iterator, error) {
 	// Unlike a Pebble snapshot, an iterator is not affected by a later excision of the group.
-	span := getGroupSpan(g.GroupID)
+	span := getGroupSpan(groupID)
 	iterator, err := h.db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	if err != nil {
+		return nil, err
+	}
+	if !iterator.First() || !bytes.Equal(iterator.Key(), span.Start) {
+		return nil, errors.Join(newNoReplicaError(groupID), iterator.Close())
+	}
+	return iterator, nil
+}
+
+// sendSnapshot streams a group's keys.
+func (h *Host) sendSnapshot(g *group, term, replicaID uint64, sentBytes *atomic.Int64) (err error) {
+	iterator, err := h.openGroupIterator(g.GroupID)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
-	if !iterator.First() || !bytes.Equal(iterator.Key(), span.Start) {
-		return fmt.Errorf("group %d has no applied state", g.GroupID)
-	}
 	var chunk []byte
 	for sequence, transferID := uint64(0), newRandomID(); iterator.Valid(); sequence++ {
 		if view := g.view.Load(); !view.isElected || view.term != term {
 			return newNotLeaderError(g.GroupID, view.leaderID)
 		}
 		chunk = codec.AppendUints(startBatch(chunk), uint64(g.GroupID), replicaID, transferID, sequence)
-		if chunk, err = appendRows(chunk, iterator); err != nil {
+		if chunk, err = appendRows(chunk, iterator, snapshotChunkBytes); err != nil {
 			return err
 		}
 		sentBytes.Add(int64(len(chunk)))
@@ -125,8 +133,8 @@ func (h *Host) sendSnapshot(g *group, term, replicaID uint64, sentBytes *atomic.
 	return nil
 }
 
-func appendRows(chunk []byte, iterator *pebble.Iterator) ([]byte, error) {
-	for ; iterator.Valid() && len(chunk) < snapshotChunkBytes; iterator.Next() {
+func appendRows(chunk []byte, iterator *pebble.Iterator, targetBytes int) ([]byte, error) {
+	for ; iterator.Valid() && len(chunk) < targetBytes; iterator.Next() {
 		value, err := iterator.ValueAndErr()
 		if err != nil {
 			return nil, err

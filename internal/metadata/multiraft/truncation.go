@@ -25,6 +25,21 @@ type truncationState struct {
 	flushedBytes int64
 }
 
+// LogRetainer is a StateMachine whose log has readers besides the replicas.
+type LogRetainer interface {
+	// GetLogRetention returns how long entries should stay in the log, within Sizes.MaxLogBytes.
+	// It is called concurrently with the other methods, and must not block.
+	GetLogRetention() time.Duration
+}
+
+func getLogRetention(g *group) time.Duration {
+	retainer, isRetainer := g.stateMachine.(LogRetainer)
+	if !isRetainer {
+		return 0
+	}
+	return retainer.GetLogRetention()
+}
+
 // getMinMatchIndex returns the last index that all of a leader's counted replicas have.
 func getMinMatchIndex(g *group, isCounted func(replicaID uint64) bool) uint64 {
 	index := uint64(math.MaxUint64)
@@ -119,6 +134,8 @@ func (l *eventLoop) dropOldestSegment() bool {
 		if index > g.flushedIndex {
 			canDrop, needsFlush = false, needsFlush || g.appliedIndex.Load() >= index
 		} else if !isExpired && l.isNeededByReplicas(g, index) || l.isReplicaCatchingUp(g, index) {
+			canDrop = false
+		} else if !isExpired && (age < getLogRetention(g)) {
 			canDrop = false
 		}
 	}

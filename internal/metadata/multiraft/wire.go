@@ -93,8 +93,12 @@ func appendMessage(batch []byte, groupID protocol.GroupID, message *raftpb.Messa
 	// The node IDs of both replicas follow from the batch, so only their sequences are sent.
 	batch = codec.AppendUints(batch, uint64(groupID), typeAndReject, uint64(uint32(message.GetTo())), uint64(uint32(message.GetFrom())),
 		message.GetTerm(), message.GetLogTerm(), message.GetIndex(), commitIndex, message.GetRejectHint())
-	batch = codec.AppendUints(codec.AppendBytes(batch, message.Context), uint64(len(message.Entries)))
-	for _, entry := range message.Entries {
+	return appendEntries(codec.AppendBytes(batch, message.Context), message.Entries)
+}
+
+func appendEntries(batch []byte, entries []*raftpb.Entry) []byte {
+	batch = codec.AppendUints(batch, uint64(len(entries)))
+	for _, entry := range entries {
 		batch = codec.AppendBytes(codec.AppendUints(batch, entry.GetTerm(), uint64(entry.GetType())), entry.Data)
 	}
 	return batch

@@ -100,7 +100,7 @@ func (t *transaction) takeRetiredVersion(versionNumber uint64) *row.Version {
 
 // collectGarbage queues the deletion of the garbage whose read lease has passed.
 func (t *transaction) collectGarbage() {
-	end := rowKey{}.addUint64(t.subtractFromShardTime(t.computeGarbageDelayMs()))
+	end := rowKey{}.addUint64(t.limitToBackup(t.subtractFromShardTime(t.computeGarbageDelayMs())))
 	t.processQueue(queueGarbage, end, func(position, value []byte, budget *int) bool {
 		garbage := &row.Garbage{}
 		t.decodeRow(position, value, garbage)

@@ -55,6 +55,10 @@ type Stats struct {
 	HorizonUnixMs int64
 	// ClockUnixMs is the estimate of the wall clock at the last tick.
 	ClockUnixMs int64
+	// BackupUnixMs is the time of the latest backup, or 0.
+	BackupUnixMs int64
+	// IsFollowedByBackup reports that a following backup lags by less than MaxBackupLagMs.
+	IsFollowedByBackup bool
 	// HasMoreWork reports that the last tick reached its work limit, so the next one should not wait.
 	HasMoreWork bool
 	// DeleteQueues has an entry for each disk with unacknowledged deletes.
@@ -144,6 +148,8 @@ func (s *Shard) Publish() {
 	stats := s.stats
 	stats.Revision = s.getRevision()
 	stats.ClockUnixMs = s.state.ClockUnixMs
+	stats.BackupUnixMs = s.state.BackupUnixMs
+	stats.IsFollowedByBackup = s.isFollowedByBackup()
 	stats.LastTickIndex, stats.ShardTimeMs = s.state.TickIndex, s.state.ShardTimeMs
 	stats.HorizonUnixMs, stats.HasMoreWork = s.state.HorizonUnixMs, s.state.HasMoreWork
 	s.published.Store(&stats)
@@ -260,6 +266,8 @@ func (t *transaction) dispatchCommand() *protocol.Error {
 		t.applyCompactIndex(operation.CompactIndex)
 	case *protocol.Command_RecordAudits:
 		t.applyRecordAudits(operation.RecordAudits)
+	case *protocol.Command_RecordBackup:
+		t.applyRecordBackup(operation.RecordBackup)
 	case *protocol.Command_AcknowledgeDeletes:
 		for index, diskID := range operation.AcknowledgeDeletes.DiskIds {
 			t.dropDeletes(diskID, operation.AcknowledgeDeletes.Sequences[index])

@@ -36,6 +36,8 @@ func ValidateCommand(command *protocol.Command) error {
 		return validateIndexCommand(command)
 	case *protocol.Command_Tick:
 		return validateTick(operation.Tick)
+	case *protocol.Command_RecordBackup:
+		return validateRecordBackup(command)
 	case *protocol.Command_AcknowledgeDeletes:
 		if diskCount, sequenceCount := len(operation.AcknowledgeDeletes.GetDiskIds()), len(operation.AcknowledgeDeletes.GetSequences()); diskCount != sequenceCount {
 			return newInvalidError("acknowledgement has %d disks and %d sequences", diskCount, sequenceCount)

@@ -55,6 +55,10 @@ type State struct {
 	// the first indexed_partition_count partitions. Both are empty otherwise.
 	IndexBatchEnd         []byte `protobuf:"bytes,41,opt,name=index_batch_end,json=indexBatchEnd,proto3" json:"index_batch_end,omitempty"`
 	IndexedPartitionCount uint32 `protobuf:"varint,42,opt,name=indexed_partition_count,json=indexedPartitionCount,proto3" json:"indexed_partition_count,omitempty"`
+	// The latest RecordBackup.unix_ms.
+	BackupUnixMs int64 `protobuf:"varint,140,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
+	// Until this shard time, the garbage that a following backup may refer to is kept.
+	BackupDeadlineMs uint64 `protobuf:"varint,141,opt,name=backup_deadline_ms,json=backupDeadlineMs,proto3" json:"backup_deadline_ms,omitempty"`
 	// Sorted and disjoint. An attempt that was issued within one of them is dead unless it is accepted.
 	AbortedRanges []*TimeRange `protobuf:"bytes,50,rep,name=aborted_ranges,json=abortedRanges,proto3" json:"aborted_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -213,6 +217,20 @@ func (x *State) GetIndexBatchEnd() []byte {
 func (x *State) GetIndexedPartitionCount() uint32 {
 	if x != nil {
 		return x.IndexedPartitionCount
+	}
+	return 0
+}
+
+func (x *State) GetBackupUnixMs() int64 {
+	if x != nil {
+		return x.BackupUnixMs
+	}
+	return 0
+}
+
+func (x *State) GetBackupDeadlineMs() uint64 {
+	if x != nil {
+		return x.BackupDeadlineMs
 	}
 	return 0
 }
@@ -1384,7 +1402,7 @@ var File_row_proto protoreflect.FileDescriptor
 
 const file_row_proto_rawDesc = "" +
 	"\n" +
-	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\"\xae\x06\n" +
+	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\"\x84\a\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1405,7 +1423,9 @@ const file_row_proto_rawDesc = "" +
 	"\x13min_placement_epoch\x18\x1e \x01(\x04R\x11minPlacementEpoch\x12'\n" +
 	"\x0findex_watermark\x18( \x01(\fR\x0eindexWatermark\x12&\n" +
 	"\x0findex_batch_end\x18) \x01(\fR\rindexBatchEnd\x126\n" +
-	"\x17indexed_partition_count\x18* \x01(\rR\x15indexedPartitionCount\x12=\n" +
+	"\x17indexed_partition_count\x18* \x01(\rR\x15indexedPartitionCount\x12%\n" +
+	"\x0ebackup_unix_ms\x18\x8c\x01 \x01(\x03R\fbackupUnixMs\x12-\n" +
+	"\x12backup_deadline_ms\x18\x8d\x01 \x01(\x04R\x10backupDeadlineMs\x12=\n" +
 	"\x0eaborted_ranges\x182 \x03(\v2\x16.cpstore.row.TimeRangeR\rabortedRanges\"Q\n" +
 	"\tTimeRange\x12\"\n" +
 	"\rfirst_unix_ms\x18\x01 \x01(\x03R\vfirstUnixMs\x12 \n" +

@@ -40,6 +40,8 @@ func (m *State) CloneVT() *State {
 	r.ClockWindow = m.ClockWindow.CloneVT()
 	r.MinPlacementEpoch = m.MinPlacementEpoch
 	r.IndexedPartitionCount = m.IndexedPartitionCount
+	r.BackupUnixMs = m.BackupUnixMs
+	r.BackupDeadlineMs = m.BackupDeadlineMs
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*Cursor, len(rhs))
 		for k, v := range rhs {
@@ -591,6 +593,12 @@ func (this *State) EqualVT(that *State) bool {
 				return false
 			}
 		}
+	}
+	if this.BackupUnixMs != that.BackupUnixMs {
+		return false
+	}
+	if this.BackupDeadlineMs != that.BackupDeadlineMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1146,6 +1154,20 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BackupDeadlineMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupDeadlineMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.BackupUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupUnixMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.AbortedRanges) > 0 {
 		for iNdEx := len(m.AbortedRanges) - 1; iNdEx >= 0; iNdEx-- {
@@ -2418,6 +2440,12 @@ func (m *State) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.BackupUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupUnixMs))
+	}
+	if m.BackupDeadlineMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupDeadlineMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3325,6 +3353,44 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupUnixMs", wireType)
+			}
+			m.BackupUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupDeadlineMs", wireType)
+			}
+			m.BackupDeadlineMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupDeadlineMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,148 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	// A copy is replaced once its log exceeds both its snapshot and minReplacedLogBytes. That bounds the size of the
+	// directory and the time of a restore, and a snapshot costs about as much as the log that it replaces.
+	minReplacedLogBytes = 1 << 20
+	// maxSnapshotTries applies without Options.ShouldFollow.
+	maxSnapshotTries = 3
+)
+
+// groupCopier maintains the copy of one group. Only one goroutine at a time may use current and isDone.
+type groupCopier struct {
+	*runner
+	groupID protocol.GroupID
+	// current is the copy in the manifest, or the zero value.
+	current groupCopy
+	isDone  bool
+	// damagedSnapshot holds the Snapshot of the copy in which verifyCopy has found damage.
+	damagedSnapshot atomic.Value
+}
+
+// copyGroup brings the copy up to date, from the log if possible.
+func (c *groupCopier) copyGroup(ctx context.Context) error {
+	err := c.verifyCopy(ctx)
+	if err != nil {
+		return err
+	}
+	for tryCount := 1; ; tryCount++ {
+		err = c.updateCopy(ctx)
+		if !errors.Is(err, errNeedsSnapshot) {
+			return err
+		}
+		next, err := c.readSnapshot(ctx)
+		if err == nil {
+			return c.commitCopy(ctx, next)
+		}
+		if !isRetryable(err) || (tryCount == maxSnapshotTries) {
+			return err
+		}
+	}
+}
+
+// refreshCopy is updateCopy for a copy that is recent enough as it is.
+func (c *groupCopier) refreshCopy(ctx context.Context) error {
+	err := c.updateCopy(ctx)
+	if errors.Is(err, errNeedsSnapshot) {
+		return nil
+	}
+	return err
+}
+
+// verifyCopy reads the copy that an earlier Run has left. If it is damaged, updateCopy no longer extends it.
+func (c *groupCopier) verifyCopy(ctx context.Context) error {
+	reader := c.directory.newReader()
+	group, exists := reader.Groups[c.groupID]
+	if !exists {
+		return nil
+	}
+	err := c.verifierSlots.Acquire(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer c.verifierSlots.Release(1)
+	err = reader.verifyGroup(ctx, c.groupID, func(int64) {})
+	if errors.Is(err, ErrCorrupt) {
+		c.markDamaged(group, err)
+		return nil
+	}
+	return err
+}
+
+func (c *groupCopier) markDamaged(group Group, cause error) {
+	previous := c.damagedSnapshot.Swap(group.Snapshot)
+	if previous != group.Snapshot {
+		c.Logger.Warn("replacing a damaged copy", "group", formatGroupName(c.groupID), "error", cause)
+	}
+}
+
+// updateCopy extends the current copy with the group's log and commits it. It returns errNeedsSnapshot if that is
+// impossible, or if the extended log has grown too large.
+func (c *groupCopier) updateCopy(ctx context.Context) error {
+	base := c.current
+	if base.exists() {
+		err := c.directory.checkSizes(base.Group)
+		if errors.Is(err, ErrCorrupt) {
+			c.markDamaged(base.Group, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	if c.damagedSnapshot.Load() == base.Snapshot {
+		base = groupCopy{}
+	}
+	// Even without a base, this request keeps a group that has no leader from occupying a snapshot slot.
+	extended, err := c.readLog(ctx, base)
+	if err != nil {
+		return err
+	}
+	err = c.commitCopy(ctx, extended)
+	if (err == nil) && (extended.Log.SizeBytes > max(extended.Snapshot.SizeBytes, minReplacedLogBytes)) {
+		return errNeedsSnapshot
+	}
+	return err
+}
+
+func (c *groupCopier) commitCopy(ctx context.Context, next groupCopy) error {
+	err := c.directory.commitGroup(ctx, c.groupID, next.Group)
+	if err != nil {
+		return err
+	}
+	c.current = next
+	if !c.isDone {
+		c.isDone = true
+		c.addProgress(1, 0)
+	}
+	if c.ShouldFollow {
+		return c.reportCurrentCopy(ctx)
+	}
+	return nil
+}
+
+func (c *groupCopier) reportCurrentCopy(ctx context.Context) error {
+	return c.reportCopy(ctx, c.current)
+}
+
+// reportCopy tells a shard the time of its durable copy. With ShouldFollow, the shard then keeps the log after
+// followed, and the fragments that followed refers to.
+func (c *groupCopier) reportCopy(ctx context.Context, followed groupCopy) error {
+	if c.groupID == protocol.ControlGroupID {
+		return nil
+	}
+	request := &protocol.ReportBackupRequest{GenesisId: c.genesisID, ShardId: c.groupID}
+	groups := c.directory.newReader().Groups
+	request.UnixMs = max(min(groups[c.groupID].Time.UnixMilli(), groups[protocol.ControlGroupID].Time.UnixMilli()), 0)
+	if c.ShouldFollow {
+		request.Followed = followed.getPoint()
+	}
+	return c.callLeader(ctx, rpc.Request{Method: protocol.Method_REPORT_BACKUP, Message: request})
+}

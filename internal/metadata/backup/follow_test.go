@@ -1,0 +1,141 @@
+package backup_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
+)
+
+// catchUpTime exceeds the lag of a follower in a healthy cluster.
+const catchUpTime = 10 * time.Second
+
+func TestFollowerStaysCurrentThroughFailoversWithoutSnapshots(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		follower := f.startFollower()
+		time.Sleep(catchUpTime)
+		snapshots := f.listShardSnapshots()
+
+		for range 3 {
+			leader := f.GetLeader(0)
+			leader.PowerOff()
+			f.putObjects(16, inlineSize)
+			time.Sleep(catchUpTime)
+			f.requireCurrentBackup()
+			require.NoError(t, leader.Start())
+			f.WaitUntilReady()
+		}
+
+		// Without the retention for a backup, every replica would truncate this part of the log.
+		require.ErrorIs(t, follower.stop(), context.Canceled)
+		f.putObjects(64, inlineSize)
+		time.Sleep(time.Minute)
+		f.GetLeader(0).Kill()
+		f.startFollower()
+		time.Sleep(catchUpTime)
+
+		f.requireCurrentBackup()
+		require.Equal(t, snapshots, f.listShardSnapshots())
+
+		// A shard's report holds the time of the control group's copy, so their lags add up.
+		time.Sleep(catchUpTime)
+		require.Less(t, f.getBackupStatus().GetAgeSeconds(), 2*catchUpTime.Seconds())
+	})
+}
+
+func TestDirectoryStaysBoundedAndCurrentWhileSlowSnapshotsReplaceItsLogs(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		const keyCount = 256
+		f.putObjects(keyCount, inlineSize)
+		follower := f.startFollower()
+		time.Sleep(catchUpTime)
+		f.fileSystem.SetFaultHook(func(operation filesystem.Operation, name string) error {
+			if (operation == filesystem.OperationWrite) && strings.HasSuffix(name, ".snapshot") {
+				time.Sleep(5 * time.Second)
+			}
+			return nil
+		})
+
+		// The overwrites log 10 MiB, for 1 MiB of objects and as much garbage.
+		for range 10 {
+			f.putObjects(keyCount, inlineSize)
+			for range 3 {
+				time.Sleep(catchUpTime)
+				require.Less(t, time.Since(f.openBackup().GetTime()), catchUpTime)
+			}
+		}
+
+		time.Sleep(2 * time.Minute)
+		require.ErrorIs(t, follower.stop(), context.Canceled)
+		f.requireCurrentBackup()
+		f.requireNoUnlistedFiles()
+		for _, group := range f.openBackup().Groups {
+			require.LessOrEqual(t, group.Log.SizeBytes, max(group.Snapshot.SizeBytes, 1<<20))
+		}
+	})
+}
+
+func TestFragmentsOutliveAShortReadLeaseUntilTheBackupHasMovedOnOrExpired(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.Settings.ReadLease.Duration = time.Second }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		requireStoredFragments := func() {
+			storedCount, missingCount := f.countFragments()
+			require.Positive(t, storedCount)
+			require.Zero(t, missingCount)
+		}
+		countDeletedFragments := func() (count float64) {
+			for _, node := range f.ListNodes(config.RoleMetadata) {
+				count += testutil.ReadMetric(t, node.GetRunning().Metrics(), "cpstore_metadata_deleted_fragments_total")
+			}
+			return count
+		}
+		f.putObjects(8, stripedSize)
+		follower := f.startFollower()
+		time.Sleep(catchUpTime)
+		for range 20 {
+			f.putObjects(8, stripedSize)
+			time.Sleep(time.Second)
+			requireStoredFragments()
+		}
+		require.Positive(t, countDeletedFragments(), "reclamation must go on beside a follower")
+
+		require.ErrorIs(t, follower.stop(), context.Canceled)
+		f.putObjects(8, stripedSize)
+		time.Sleep(time.Minute)
+		requireStoredFragments()
+
+		time.Sleep(90 * time.Second)
+		storedCount, _ := f.countFragments()
+		require.Zero(t, storedCount, "a stopped backup must not keep garbage")
+	})
+}
+
+func TestClusterThatFormedAnewDoesNotReplaceTheBackup(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects(8, stripedSize)
+		follower := f.startFollower()
+		time.Sleep(catchUpTime)
+
+		for _, node := range f.ListNodes("") {
+			node.ReplaceDisk(filesystem.NewMemory())
+		}
+		for _, node := range f.ListNodes("") {
+			require.NoError(t, node.Start())
+		}
+		time.Sleep(time.Minute)
+
+		require.ErrorContains(t, follower.stop(), "the cluster has formed anew")
+		options := f.newOptions()
+		options.Router = f.NewRouter("backup")
+		require.ErrorContains(t, backup.Run(t.Context(), options), "but this is cluster")
+		f.requireCurrentBackup()
+	})
+}

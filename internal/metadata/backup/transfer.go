@@ -1,0 +1,187 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+var (
+	errNeedsSnapshot = errors.New("the copy needs a new snapshot")
+	// errUnconfirmedRecovery keeps the copy from which the recovery could be repeated.
+	errUnconfirmedRecovery = errors.New("the copy from before the group's recovery is kept until " +
+		"'cpstore confirm-recovery'; to back up the recovered state now, use another directory")
+)
+
+// groupCopy is a copy whose files are synced. The zero value stands for no copy.
+type groupCopy struct {
+	Group
+	// shardTimeMs is BackupPoint.shard_time_ms, or 0 if that is unknown.
+	shardTimeMs uint64
+}
+
+func (g *groupCopy) exists() bool { return g.Snapshot.Name != "" }
+
+func (g *groupCopy) getPoint() *protocol.BackupPoint {
+	if !g.exists() {
+		return nil
+	}
+	return &protocol.BackupPoint{Index: g.Index, RecoveryEpoch: g.RecoveryEpoch, ShardTimeMs: g.shardTimeMs}
+}
+
+func (g *groupCopy) setPoint(point *protocol.BackupPoint) {
+	g.Index = point.GetIndex()
+	g.RecoveryEpoch = point.GetRecoveryEpoch()
+	g.Time = time.UnixMilli(point.GetUnixMs()).UTC()
+	g.shardTimeMs = point.GetShardTimeMs()
+}
+
+func (c *groupCopier) callLeader(ctx context.Context, request rpc.Request) error {
+	ctx, cancel := context.WithTimeout(ctx, c.RequestTimeout)
+	defer cancel()
+	return c.Router.CallGroup(ctx, c.groupID, request)
+}
+
+// readLog returns base, extended by at least the entries that were committed before the call.
+// After an error, base is still valid.
+func (c *groupCopier) readLog(ctx context.Context, base groupCopy) (_ groupCopy, err error) {
+	extended := base
+	response, err := c.requestEntries(ctx, extended)
+	if err != nil {
+		return base, err
+	}
+	// Later responses do not move the target, so the loop ends under any load.
+	target := response.Latest
+	extended.setPoint(target)
+	if len(response.Entries) == 0 {
+		return extended, nil
+	}
+	writer, err := c.directory.openRecordWriter(base.Log)
+	if err != nil {
+		return base, err
+	}
+	for err == nil {
+		err = writer.appendRecord(response.Entries)
+		extended.Index = response.LastIndex
+		extended.Log = writer.File
+		c.addProgress(0, len(response.Entries))
+		if (err != nil) || (extended.Index >= target.GetIndex()) {
+			break
+		}
+		response, err = c.requestEntries(ctx, extended)
+	}
+	err = cmp.Or(writer.close(), err)
+	if err != nil {
+		return base, err
+	}
+	return extended, nil
+}
+
+func (c *groupCopier) requestEntries(ctx context.Context, base groupCopy) (*protocol.ReadBackupLogResponse, error) {
+	response := new(protocol.ReadBackupLogResponse)
+	request := &protocol.ReadBackupLogRequest{
+		GenesisId: c.genesisID, GroupId: c.groupID, After: base.getPoint(), MaxBytes: c.maxLogBytes,
+	}
+	err := c.callLeader(ctx, rpc.Request{Method: protocol.Method_READ_BACKUP_LOG, Message: request, Response: response})
+	isRecovered := base.exists() && (base.RecoveryEpoch != response.Latest.GetRecoveryEpoch())
+	switch {
+	case err != nil:
+		return nil, err
+	case isRecovered && response.HasUnconfirmedRecovery:
+		return nil, errUnconfirmedRecovery
+	case response.NeedsSnapshot:
+		return nil, errNeedsSnapshot
+	}
+	return response, nil
+}
+
+// readSnapshot returns a new copy in new files, which no manifest names yet. It does not use c.current.
+func (c *groupCopier) readSnapshot(ctx context.Context) (next groupCopy, err error) {
+	err = c.snapshotSlots.Acquire(ctx, 1)
+	if err != nil {
+		return groupCopy{}, err
+	}
+	defer c.snapshotSlots.Release(1)
+	var writer *recordWriter
+	next.Group, err = c.directory.createFiles(c.groupID)
+	if err == nil {
+		writer, err = c.directory.openRecordWriter(next.Snapshot)
+	}
+	if err == nil {
+		err = c.readRows(ctx, writer, &next)
+		err = cmp.Or(writer.close(), err)
+		next.Snapshot = writer.File
+	}
+	if err != nil {
+		return groupCopy{}, cmp.Or(c.directory.removeFiles(next.listFileNames()...), err)
+	}
+	return next, nil
+}
+
+// readRows writes one transfer to writer, and sets next to its point. With ShouldFollow, it also extends the log of
+// next meanwhile, because the servers may truncate theirs before a large transfer ends.
+func (c *groupCopier) readRows(ctx context.Context, writer *recordWriter, next *groupCopy) error {
+	chunk, err := c.requestRows(ctx, nil)
+	if err != nil {
+		return err
+	}
+	next.setPoint(chunk.Point)
+	var logReadTime time.Time
+	for {
+		err = writer.appendRecord(chunk.Rows)
+		c.addProgress(0, len(chunk.Rows))
+		if (err != nil) || chunk.IsLast {
+			return err
+		}
+		if c.ShouldFollow && (time.Since(logReadTime) >= followInterval) {
+			err = c.followUnfinishedCopy(ctx, next)
+			logReadTime = time.Now()
+		}
+		if err == nil {
+			chunk, err = c.requestRows(ctx, chunk)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// followUnfinishedCopy tolerates a failover, which does not end the transfer of the rows.
+func (c *groupCopier) followUnfinishedCopy(ctx context.Context, next *groupCopy) error {
+	err := c.reportCopy(ctx, *next)
+	if err == nil {
+		*next, err = c.readLog(ctx, *next)
+	}
+	if isRetryable(err) {
+		return nil
+	}
+	return err
+}
+
+// requestRows returns the chunk after previous or, if that is nil, the first chunk of a new transfer.
+func (c *groupCopier) requestRows(
+	ctx context.Context, previous *protocol.ReadBackupSnapshotResponse,
+) (*protocol.ReadBackupSnapshotResponse, error) {
+	chunk := new(protocol.ReadBackupSnapshotResponse)
+	message := &protocol.ReadBackupSnapshotRequest{
+		GenesisId: c.genesisID, GroupId: c.groupID, TransferId: previous.GetTransferId(),
+	}
+	request := rpc.Request{Method: protocol.Method_READ_BACKUP_SNAPSHOT, Message: message, Response: chunk}
+	if previous == nil {
+		return chunk, c.callLeader(ctx, request)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.RequestTimeout)
+	defer cancel()
+	address := c.Router.GetAddress(c.Router.View().Node(previous.NodeId))
+	payload, err := c.Router.Pool().Call(ctx, address, request)
+	payload.Release()
+	if (err == nil) && (chunk.Sequence != previous.Sequence+1) {
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE,
+			"snapshot chunk has sequence %d, expected %d", chunk.Sequence, previous.Sequence+1)
+	}
+	return chunk, err
+}

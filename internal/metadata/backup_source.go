@@ -1,0 +1,238 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	maxBackupLogBytes = 1 << 20
+	backupChunkBytes  = 256 << 10
+	// Each transfer pins memtables and tables, so their number and their idle time are bounded.
+	maxBackupTransfers    = 8
+	backupTransferTimeout = 15 * time.Second
+)
+
+// backupTransfers holds the snapshots that backups are reading.
+type backupTransfers struct {
+	// nodeID is that of this server.
+	nodeID protocol.NodeID
+	count  atomic.Int64
+	// chunksByID maps a transfer ID to a chan backupChunk, which is closed when the transfer ends.
+	chunksByID sync.Map
+}
+
+type backupChunk struct {
+	response *protocol.ReadBackupSnapshotResponse
+	err      error
+}
+
+func (s *Server) registerBackupHandlers(nodeID protocol.NodeID) {
+	s.backupTransfers.nodeID = nodeID
+	server := s.options.Server
+	const access = rpc.AccessAdmin
+	rpc.Handle(server, protocol.Method_READ_BACKUP_LOG, access, trackHandler(s, s.handleReadBackupLog))
+	rpc.Handle(server, protocol.Method_READ_BACKUP_SNAPSHOT, access, trackHandler(s, s.handleReadBackupSnapshot))
+	rpc.Handle(server, protocol.Method_REPORT_BACKUP, access, trackHandler(s, s.handleReportBackup))
+}
+
+// GetLogRetention implements multiraft.LogRetainer. Followers keep the log too, so a failover needs no snapshot.
+func (r *changeRecorder) GetLogRetention() time.Duration {
+	if r.GetStats().IsFollowedByBackup {
+		return shard.MaxBackupLagMs * time.Millisecond
+	}
+	return 0
+}
+
+// computeBackupAgeMs returns GroupReport.backup_age_ms.
+func computeBackupAgeMs(stats *shard.Stats, now time.Time) uint64 {
+	if stats.BackupUnixMs == 0 {
+		return 0
+	}
+	return uint64(max(now.UnixMilli()-stats.BackupUnixMs, 1))
+}
+
+// admitBackup keeps a backup from replacing its copy with the state of a cluster that formed anew after a total loss.
+func (s *Server) admitBackup(genesisID uint64, groupID protocol.GroupID) error {
+	view := s.options.Router.View()
+	if genesisID != view.GenesisID() {
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"the cluster has formed anew: its genesis ID is %d, and that of the backup is %d", view.GenesisID(), genesisID)
+	}
+	if view.Settings().Revision < protocol.Revision2 {
+		return protocol.Errorf(protocol.Code_STALE_MAP, "a backup needs revision %d", protocol.Revision2)
+	}
+	if groupID == protocol.ControlGroupID {
+		return nil
+	}
+	return s.checkShardIDs(groupID)
+}
+
+// confirmBackupPoint returns the state of a group that this server leads.
+func (s *Server) confirmBackupPoint(
+	ctx context.Context, genesisID uint64, groupID protocol.GroupID,
+) (*protocol.BackupPoint, error) {
+	err := s.admitBackup(genesisID, groupID)
+	if err != nil {
+		return nil, err
+	}
+	// Both times are read before the index, so they are lower bounds.
+	point := &protocol.BackupPoint{UnixMs: s.options.Clock.ReadTime().UnixMilli()}
+	err = s.host.WaitForRead(ctx, groupID)
+	if err != nil {
+		return nil, err
+	}
+	point.RecoveryEpoch = s.options.Router.View().Group(groupID).GetRecovery().GetEpoch()
+	if groupID != protocol.ControlGroupID {
+		point.ShardTimeMs = s.getShard(groupID).GetStats().ShardTimeMs
+	}
+	point.Index, err = multiraft.ReadAppliedIndex(s.host.DB(), groupID)
+	if (err == nil) && (point.Index == 0) {
+		return nil, protocol.NewNotLeaderError(groupID, 0)
+	}
+	return point, err
+}
+
+func (s *Server) handleReadBackupLog(
+	ctx context.Context, _ *rpc.Call, request *protocol.ReadBackupLogRequest,
+) (rpc.Message, error) {
+	latest, err := s.confirmBackupPoint(ctx, request.GenesisId, request.GroupId)
+	if err != nil {
+		return nil, err
+	}
+	after := request.After
+	response := &protocol.ReadBackupLogResponse{Latest: latest, LastIndex: after.GetIndex()}
+	response.HasUnconfirmedRecovery = s.options.Router.View().Group(request.GroupId).HasUnconfirmedRecovery()
+	isSameLog := (after != nil) && (after.RecoveryEpoch == latest.RecoveryEpoch) && (after.Index <= latest.Index)
+	response.NeedsSnapshot = !isSameLog
+	if response.NeedsSnapshot || (after.Index == latest.Index) {
+		return response, nil
+	}
+	maxBytes := uint64(min(request.MaxBytes, maxBackupLogBytes))
+	entries, count, err := s.host.ExportEntries(request.GroupId, after.Index+1, latest.Index, maxBytes)
+	if errors.Is(err, multiraft.ErrLogTruncated) {
+		response.NeedsSnapshot = true
+		return response, nil
+	}
+	response.Entries = entries
+	response.LastIndex += uint64(count)
+	return response, err
+}
+
+func (s *Server) handleReadBackupSnapshot(
+	ctx context.Context, call *rpc.Call, request *protocol.ReadBackupSnapshotRequest,
+) (_ rpc.Message, err error) {
+	transferID := request.TransferId
+	if transferID == 0 {
+		transferID, err = s.startBackupTransfer(ctx, call.Context(), request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	endError := protocol.Errorf(protocol.Code_UNAVAILABLE, "snapshot transfer %016x has timed out or ended", transferID)
+	chunks, exists := s.backupTransfers.chunksByID.Load(transferID)
+	if !exists {
+		return nil, endError
+	}
+	chunk, isOpen := <-chunks.(chan backupChunk)
+	if !isOpen {
+		return nil, endError
+	}
+	return chunk.response, chunk.err
+}
+
+// startBackupTransfer starts a worker that reads the group's rows until connection ends.
+func (s *Server) startBackupTransfer(
+	ctx, connection context.Context, request *protocol.ReadBackupSnapshotRequest,
+) (transferID uint64, err error) {
+	point, err := s.confirmBackupPoint(ctx, request.GenesisId, request.GroupId)
+	if err != nil {
+		return 0, err
+	}
+	export, err := s.host.ExportRows(request.GroupId)
+	if err != nil {
+		return 0, err
+	}
+	point.Index = export.Index
+	transfers := &s.backupTransfers
+	transferCount := transfers.count.Add(1)
+	release := func() {
+		export.Close()
+		transfers.count.Add(-1)
+	}
+	if transferCount > maxBackupTransfers {
+		release()
+		return 0, protocol.Errorf(protocol.Code_OVERLOADED, "backups are reading %d snapshots", maxBackupTransfers)
+	}
+	if (request.GroupId == protocol.ControlGroupID) && !export.HasRows() {
+		release()
+		return 0, protocol.Errorf(protocol.Code_UNAVAILABLE, "the control group has not stored the cluster map yet")
+	}
+	header := &protocol.ReadBackupSnapshotResponse{NodeId: transfers.nodeID, TransferId: rand.Uint64() | 1, Point: point}
+	chunks := make(chan backupChunk)
+	transfers.chunksByID.Store(header.TransferId, chunks)
+	s.workers.Go(func() {
+		s.sendBackupChunks(connection, export, header, chunks)
+		release()
+		transfers.chunksByID.Delete(header.TransferId)
+		close(chunks)
+	})
+	return header.TransferId, nil
+}
+
+// sendBackupChunks reads one chunk ahead of the requests.
+func (s *Server) sendBackupChunks(
+	connection context.Context, export *multiraft.RowExport, header *protocol.ReadBackupSnapshotResponse,
+	chunks chan<- backupChunk,
+) {
+	for sequence := uint64(0); ; sequence++ {
+		rows, err := export.ReadRows(backupChunkBytes)
+		response := header.CloneVT()
+		response.Sequence = sequence
+		response.Rows = rows
+		response.IsLast = !export.HasRows()
+		select {
+		case chunks <- backupChunk{response: response, err: err}:
+			if (err == nil) && export.HasRows() {
+				continue
+			}
+		case <-time.After(backupTransferTimeout):
+		case <-connection.Done():
+		case <-s.ctx.Done():
+		}
+		return
+	}
+}
+
+func (s *Server) handleReportBackup(
+	ctx context.Context, _ *rpc.Call, request *protocol.ReportBackupRequest,
+) (rpc.Message, error) {
+	err := errors.Join(s.checkShardIDs(request.ShardId), s.admitBackup(request.GenesisId, protocol.ControlGroupID))
+	if err != nil {
+		return nil, err
+	}
+	followed := request.Followed
+	recoveryEpoch := s.options.Router.View().Group(request.ShardId).GetRecovery().GetEpoch()
+	record := &protocol.RecordBackup{
+		UnixMs: request.UnixMs, ShardTimeMs: followed.GetShardTimeMs(),
+		IsFollowing: (followed != nil) && (followed.RecoveryEpoch == recoveryEpoch),
+	}
+	result := make(chan error, 1)
+	command := &protocol.Command{Operation: &protocol.Command_RecordBackup{RecordBackup: record}}
+	s.proposeCommand(request.ShardId, command, func(_ *protocol.CommandResult, err error) { result <- err })
+	select {
+	case err = <-result:
+		return nil, err
+	case <-ctx.Done():
+		return nil, newStoppingError()
+	}
+}

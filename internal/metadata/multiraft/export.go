@@ -1,0 +1,80 @@
+package multiraft
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/raftlog"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// maxExportedEntries bounds the work of the event loop for one ExportEntries.
+const maxExportedEntries = 4096
+
+// ErrLogTruncated means that the log no longer holds the requested entries.
+var ErrLogTruncated = errors.New("the log no longer holds the entries")
+
+// RowExport reads the rows of a group's state machine as they were at one index. It must be closed before its Host.
+type RowExport struct {
+	// Index is that of the last entry which the rows reflect.
+	Index    uint64
+	iterator *pebble.Iterator
+}
+
+// ExportRows returns the rows that the local replica of a group has applied. It blocks no other operation.
+func (h *Host) ExportRows(groupID protocol.GroupID) (*RowExport, error) {
+	iterator, err := h.openGroupIterator(groupID)
+	if err != nil {
+		return nil, err
+	}
+	state, err := decodeAppliedState(iterator.Value())
+	if err != nil {
+		return nil, errors.Join(err, iterator.Close())
+	}
+	iterator.SeekGE(KeyPrefix(groupID))
+	return &RowExport{Index: state.index, iterator: iterator}, nil
+}
+
+// HasRows reports whether unread rows remain.
+func (e *RowExport) HasRows() bool { return e.iterator.Valid() }
+
+// ReadRows returns the next rows, of about targetBytes, for WriteExportedRows.
+func (e *RowExport) ReadRows(targetBytes int) ([]byte, error) {
+	return appendRows(make([]byte, 0, targetBytes+targetBytes/8), e.iterator, targetBytes)
+}
+
+// Close releases the tables and memtables that the export has pinned.
+func (e *RowExport) Close() {
+	_ = e.iterator.Close() // ReadRows returns the same error.
+}
+
+// ExportEntries returns the first entries in [firstIndex, lastIndex], which must be applied, for ApplyExportedEntries:
+// as many as fit in maxBytes, and at least one. The event loop does not wait for the reads.
+func (h *Host) ExportEntries(groupID protocol.GroupID, firstIndex, lastIndex, maxBytes uint64) (_ []byte, count int, err error) {
+	var entryRange raftlog.Range
+	err = h.runInLoop(func() (err error) {
+		g := h.getGroup(groupID)
+		if (g == nil) || (g.node == nil) {
+			return newNoReplicaError(groupID)
+		}
+		entryRange, err = g.log.GetRange(firstIndex, min(lastIndex+1, firstIndex+maxExportedEntries))
+		if err != nil {
+			return ErrLogTruncated
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	entries, err := entryRange.ReadEntries(maxBytes)
+	if err != nil {
+		return nil, 0, errors.Join(ErrLogTruncated, err)
+	}
+	return appendEntries(codec.AppendUints(nil, firstIndex), entries), len(entries), nil
+}
+
+func newNoReplicaError(groupID protocol.GroupID) error {
+	return protocol.Errorf(protocol.Code_UNAVAILABLE, "this server has no initialized replica of group %d", groupID)
+}
