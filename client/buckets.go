@@ -101,6 +101,14 @@ func (c *Client) changeBuckets(ctx context.Context, method protocol.Method, buil
 	if err != nil {
 		return err
 	}
+	switch request := request.(type) {
+	case *protocol.CreateBucketRequest:
+		request.Caller = protocol.GetCaller(ctx)
+	case *protocol.UpdateBucketRequest:
+		request.Caller = protocol.GetCaller(ctx)
+	case *protocol.DeleteBucketRequest:
+		request.Caller = protocol.GetCaller(ctx)
+	}
 	if err := c.callGroup(ctx, protocol.ControlGroupID, rpc.Request{Method: method, Message: request}, ErrOutcomeUnknown); err != nil {
 		return err
 	}

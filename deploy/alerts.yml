@@ -137,6 +137,12 @@ groups:
         annotations:
           summary: "A metadata disk is full."
           description: "Puts fail once most replicas of a shard are. See 'Metadata disks are full' in docs/operations.md."
+      - alert: CpstoreAuditLogDroppingRecords
+        expr: increase(cpstore_audit_log_dropped_records_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has dropped audit records of the stream {{ $labels.stream }}."
+          description: "Its audit_log_directory is blocked, full or not writable. The other metadata servers hold copies."
       - alert: CpstoreAbortedWriteNotReclaimed
         expr: max(cpstore_cluster_oldest_unconfirmed_fragment_age_seconds) > 15 * 60
         for: 1m

@@ -223,3 +223,14 @@ tests:
         exp_samples:
           - {labels: '{alertname="CpstoreClientsFailing"}', value: 1}
           - {labels: '{alertname="CpstoreClientsSlow"}', value: 1}
+  - name: one dropped audit record raises an alert
+    interval: 1m
+    input_series:
+      - {series: cpstore_cluster_map_epoch, values: 7x30}
+      - {series: 'cpstore_audit_log_dropped_records_total{stream="admin"}', values: 0x30}
+      - {series: 'cpstore_audit_log_dropped_records_total{stream="deletes"}', values: 0x14 1x15}
+    promql_expr_test:
+      - expr: count by (alertname, stream) (ALERTS{alertstate="firing"})
+        eval_time: 29m
+        exp_samples:
+          - {labels: '{alertname="CpstoreAuditLogDroppingRecords", stream="deletes"}', value: 1}

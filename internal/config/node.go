@@ -63,6 +63,10 @@ type Server struct {
 	TrustedProxies []string `toml:"trusted_proxies,omitempty"`
 	// CacheSize is the block cache of a metadata server. Zero selects the default.
 	CacheSize ByteCount `toml:"cache_size,omitempty"`
+	// AuditLogDirectory holds a metadata server's audit log. It defaults to one inside DataDirectory.
+	AuditLogDirectory string `toml:"audit_log_directory,omitempty"`
+	// AuditLogSize bounds each stream of the audit log. Zero selects the default.
+	AuditLogSize ByteCount `toml:"audit_log_size,omitempty"`
 }
 
 // Node is the complete configuration of one node.
@@ -111,7 +115,20 @@ func (s Server) Validate() error {
 			return err
 		}
 	}
-	return errors.Join(s.validateDiskClasses(), s.validateGateway())
+	return errors.Join(s.validateDiskClasses(), s.validateGateway(), s.validateAuditLog())
+}
+
+func (s Server) validateAuditLog() error {
+	const minSizeBytes = 1 << 20
+	switch {
+	case (s.Role != RoleMetadata) && ((s.AuditLogDirectory != "") || (s.AuditLogSize != 0)):
+		return fmt.Errorf("audit_log_directory or audit_log_size is set on a node with role %s", s.Role)
+	case (s.AuditLogDirectory != "") && !filepath.IsAbs(s.AuditLogDirectory):
+		return fmt.Errorf("audit_log_directory is %q, expected an absolute path", s.AuditLogDirectory)
+	case (s.AuditLogSize != 0) && (s.AuditLogSize < minSizeBytes):
+		return fmt.Errorf("audit_log_size is %d bytes, expected at least %d", s.AuditLogSize, minSizeBytes)
+	}
+	return nil
 }
 
 func (s Server) validateDiskClasses() error {

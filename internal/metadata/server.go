@@ -20,6 +20,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/agent"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/metadata/auditlog"
 	"github.com/curlew-genomics/cpstore/internal/metadata/changelog"
 	"github.com/curlew-genomics/cpstore/internal/metadata/control"
 	"github.com/curlew-genomics/cpstore/internal/metadata/membership"
@@ -51,7 +52,10 @@ type Options struct {
 	AdminKey *protocol.AccessKey
 	// CacheBytes sizes the block cache, and with it the memtables and the log. 0 selects the defaults.
 	CacheBytes int64
-	Router     *routing.Router
+	// AuditLogDirectory defaults to one inside Directory. AuditLogBytes is auditlog.Options.MaxStreamBytes.
+	AuditLogDirectory string
+	AuditLogBytes     int64
+	Router            *routing.Router
 	// Server should start to serve only after Start has returned, or GET_WITNESS would omit the store's counts.
 	Server     *rpc.Server
 	Agent      *agent.Agent
@@ -67,6 +71,7 @@ type Server struct {
 	cancel    context.CancelFunc
 	member    *membership.Member
 	transport raftTransport
+	auditLog  *auditlog.Log
 	// done is closed when run has returned runErr.
 	done      chan struct{}
 	runErr    error
@@ -131,6 +136,11 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 	if err != nil {
 		options.Logger.Warn("cannot adjust the reserve file", "directory", options.Directory, "error", err)
 	}
+	s.auditLog, err = openAuditLog(options)
+	if err != nil {
+		s.transport.pool.Close()
+		return nil, err
+	}
 	s.member, err = membership.Open(membership.Options{
 		Node: options.Node, Directory: options.Directory, FS: s.options.FS,
 		InitialAddresses: options.InitialAddresses, Settings: options.Settings, AdminKey: options.AdminKey,
@@ -138,6 +148,7 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 	})
 	if err != nil {
 		s.transport.pool.Close()
+		s.auditLog.Close()
 		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
@@ -300,6 +311,7 @@ func (s *Server) Close() error {
 		s.proposals.Close()
 		s.closeErr = s.member.Close(s.runErr)
 		s.transport.pool.Close()
+		s.auditLog.Close()
 		for _, state := range s.shards {
 			s.handleLeaderChange(state.id, false)
 		}

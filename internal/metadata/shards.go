@@ -63,6 +63,7 @@ func (s *Server) getShardState(shardID protocol.ShardID) *shardState {
 func (s *Server) newStateMachine(groupID protocol.GroupID, genesis *protocol.ClusterMap) multiraft.StateMachine {
 	if groupID == protocol.ControlGroupID {
 		machine := control.NewStateMachine(genesis, s.options.Router.Install)
+		machine.OnAuditedChanges = s.logMapChanges
 		s.controlMachine.Store(machine)
 		return machine
 	}
@@ -74,6 +75,9 @@ func (s *Server) newStateMachine(groupID protocol.GroupID, genesis *protocol.Clu
 		KeyPrefix: multiraft.KeyPrefix(groupID), OnKeysChanged: recorder.recordKeys, Tombstones: &s.tombstones,
 		CachedRowCount: cachedRowCount / s.getShardCount(genesis),
 		GetBucket:      func(bucketID protocol.BucketID) *protocol.Bucket { return s.options.Router.View().Bucket(bucketID) },
+		OnApplied: func(index uint64, command *protocol.Command, result *protocol.CommandResult) {
+			s.logAppliedCommand(groupID, index, command, result.Outcome)
+		},
 	})
 	state.machine.Store(recorder.Shard)
 	return recorder

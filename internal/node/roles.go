@@ -68,7 +68,8 @@ func (n *Node) startMetadata() error {
 	server, err := metadata.Start(n.ctx, metadata.Options{
 		Node: record, Directory: n.config.DataDirectory, FS: n.environment.FS, ClusterID: n.config.ClusterID,
 		InitialAddresses: genesis.MetadataAddresses, Settings: genesis.Settings.ToProto(),
-		AdminKey:   &protocol.AccessKey{Id: genesis.AdminAccessKey, Secret: genesis.AdminSecretKey, Name: "admin", IsAdmin: true},
+		AdminKey:          &protocol.AccessKey{Id: genesis.AdminAccessKey, Secret: genesis.AdminSecretKey, Name: "admin", IsAdmin: true},
+		AuditLogDirectory: n.config.AuditLogDirectory, AuditLogBytes: int64(n.config.AuditLogSize),
 		CacheBytes: int64(n.config.CacheSize), Router: n.router, Server: n.server, Agent: n.agent,
 		Clock: n.clock, Logger: n.environment.Logger, Registerer: n.registry,
 	})

@@ -203,6 +203,8 @@ type ClusterMap struct {
 	ClusterUnixMs int64 `protobuf:"varint,11,opt,name=cluster_unix_ms,json=clusterUnixMs,proto3" json:"cluster_unix_ms,omitempty"`
 	// The keys that were revoked at or before this epoch are dropped. No delta has a lower base_epoch.
 	PrunedKeyEpoch uint64 `protobuf:"varint,70,opt,name=pruned_key_epoch,json=prunedKeyEpoch,proto3" json:"pruned_key_epoch,omitempty"`
+	// Only in a log entry: the requests that caused the delta. They are not part of the map.
+	AuditedChanges []*AuditedChange `protobuf:"bytes,80,rep,name=audited_changes,json=auditedChanges,proto3" json:"audited_changes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -321,6 +323,99 @@ func (x *ClusterMap) GetPrunedKeyEpoch() uint64 {
 	return 0
 }
 
+func (x *ClusterMap) GetAuditedChanges() []*AuditedChange {
+	if x != nil {
+		return x.AuditedChanges
+	}
+	return nil
+}
+
+// AuditedChange is an administrative change, as each replica of the control group writes it to its audit log.
+type AuditedChange struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Action      string                 `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"`
+	UnixMs      int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Caller      *Caller                `protobuf:"bytes,3,opt,name=caller,proto3" json:"caller,omitempty"`
+	BucketId    BucketID               `protobuf:"varint,4,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	RequestJson []byte                 `protobuf:"bytes,5,opt,name=request_json,json=requestJson,proto3" json:"request_json,omitempty"`
+	// Set instead of bucket_id for a new bucket.
+	BucketName    string `protobuf:"bytes,6,opt,name=bucket_name,json=bucketName,proto3" json:"bucket_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditedChange) Reset() {
+	*x = AuditedChange{}
+	mi := &file_cluster_map_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditedChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditedChange) ProtoMessage() {}
+
+func (x *AuditedChange) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_map_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditedChange.ProtoReflect.Descriptor instead.
+func (*AuditedChange) Descriptor() ([]byte, []int) {
+	return file_cluster_map_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AuditedChange) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *AuditedChange) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *AuditedChange) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+func (x *AuditedChange) GetBucketId() BucketID {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *AuditedChange) GetRequestJson() []byte {
+	if x != nil {
+		return x.RequestJson
+	}
+	return nil
+}
+
+func (x *AuditedChange) GetBucketName() string {
+	if x != nil {
+		return x.BucketName
+	}
+	return ""
+}
+
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -355,7 +450,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_cluster_map_proto_msgTypes[1]
+	mi := &file_cluster_map_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +462,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[1]
+	mi := &file_cluster_map_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +475,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{1}
+	return file_cluster_map_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Settings) GetEpoch() uint64 {
@@ -548,7 +643,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_cluster_map_proto_msgTypes[2]
+	mi := &file_cluster_map_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +655,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[2]
+	mi := &file_cluster_map_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +668,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{2}
+	return file_cluster_map_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Node) GetEpoch() uint64 {
@@ -769,7 +864,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_cluster_map_proto_msgTypes[3]
+	mi := &file_cluster_map_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +876,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[3]
+	mi := &file_cluster_map_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +889,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{3}
+	return file_cluster_map_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Disk) GetEpoch() uint64 {
@@ -933,7 +1028,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_cluster_map_proto_msgTypes[4]
+	mi := &file_cluster_map_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1040,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[4]
+	mi := &file_cluster_map_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1053,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{4}
+	return file_cluster_map_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Group) GetEpoch() uint64 {
@@ -1018,7 +1113,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_cluster_map_proto_msgTypes[5]
+	mi := &file_cluster_map_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1125,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[5]
+	mi := &file_cluster_map_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1138,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{5}
+	return file_cluster_map_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Recovery) GetEpoch() uint64 {
@@ -1082,7 +1177,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_cluster_map_proto_msgTypes[6]
+	mi := &file_cluster_map_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1189,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[6]
+	mi := &file_cluster_map_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1202,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{6}
+	return file_cluster_map_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -1165,7 +1260,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_cluster_map_proto_msgTypes[7]
+	mi := &file_cluster_map_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1272,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[7]
+	mi := &file_cluster_map_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1285,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{7}
+	return file_cluster_map_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Bucket) GetEpoch() uint64 {
@@ -1314,7 +1409,7 @@ type CorsConfiguration struct {
 
 func (x *CorsConfiguration) Reset() {
 	*x = CorsConfiguration{}
-	mi := &file_cluster_map_proto_msgTypes[8]
+	mi := &file_cluster_map_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1421,7 @@ func (x *CorsConfiguration) String() string {
 func (*CorsConfiguration) ProtoMessage() {}
 
 func (x *CorsConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[8]
+	mi := &file_cluster_map_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1434,7 @@ func (x *CorsConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorsConfiguration.ProtoReflect.Descriptor instead.
 func (*CorsConfiguration) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{8}
+	return file_cluster_map_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CorsConfiguration) GetRules() []*CorsRule {
@@ -1364,7 +1459,7 @@ type CorsRule struct {
 
 func (x *CorsRule) Reset() {
 	*x = CorsRule{}
-	mi := &file_cluster_map_proto_msgTypes[9]
+	mi := &file_cluster_map_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1471,7 @@ func (x *CorsRule) String() string {
 func (*CorsRule) ProtoMessage() {}
 
 func (x *CorsRule) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[9]
+	mi := &file_cluster_map_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1484,7 @@ func (x *CorsRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorsRule.ProtoReflect.Descriptor instead.
 func (*CorsRule) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{9}
+	return file_cluster_map_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CorsRule) GetId() string {
@@ -1450,7 +1545,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_cluster_map_proto_msgTypes[10]
+	mi := &file_cluster_map_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1557,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[10]
+	mi := &file_cluster_map_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1570,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{10}
+	return file_cluster_map_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AccessKey) GetEpoch() uint64 {
@@ -1549,7 +1644,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_cluster_map_proto_msgTypes[11]
+	mi := &file_cluster_map_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1656,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[11]
+	mi := &file_cluster_map_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1669,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{11}
+	return file_cluster_map_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Grant) GetBucket() string {
@@ -1620,7 +1715,7 @@ type PrefixGrant struct {
 
 func (x *PrefixGrant) Reset() {
 	*x = PrefixGrant{}
-	mi := &file_cluster_map_proto_msgTypes[12]
+	mi := &file_cluster_map_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1727,7 @@ func (x *PrefixGrant) String() string {
 func (*PrefixGrant) ProtoMessage() {}
 
 func (x *PrefixGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[12]
+	mi := &file_cluster_map_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1740,7 @@ func (x *PrefixGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixGrant.ProtoReflect.Descriptor instead.
 func (*PrefixGrant) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{12}
+	return file_cluster_map_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PrefixGrant) GetPrefix() string {
@@ -1688,7 +1783,7 @@ type WatchMapRequest struct {
 
 func (x *WatchMapRequest) Reset() {
 	*x = WatchMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[13]
+	mi := &file_cluster_map_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1795,7 @@ func (x *WatchMapRequest) String() string {
 func (*WatchMapRequest) ProtoMessage() {}
 
 func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[13]
+	mi := &file_cluster_map_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1808,7 @@ func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMapRequest.ProtoReflect.Descriptor instead.
 func (*WatchMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{13}
+	return file_cluster_map_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchMapRequest) GetKnownEpoch() uint64 {
@@ -1739,7 +1834,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[14]
+	mi := &file_cluster_map_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1846,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[14]
+	mi := &file_cluster_map_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1859,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{14}
+	return file_cluster_map_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetMapRequest) GetKnownEpoch() uint64 {
@@ -1778,7 +1873,7 @@ var File_cluster_map_proto protoreflect.FileDescriptor
 
 const file_cluster_map_proto_rawDesc = "" +
 	"\n" +
-	"\x11cluster_map.proto\x12\acpstore\x1a\x0fretention.proto\"\xc9\x03\n" +
+	"\x11cluster_map.proto\x12\acpstore\x1a\trpc.proto\x1a\x0fretention.proto\"\x8a\x04\n" +
 	"\n" +
 	"ClusterMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -1795,7 +1890,16 @@ const file_cluster_map_proto_rawDesc = "" +
 	"genesis_id\x18\n" +
 	" \x01(\x06R\tgenesisId\x12&\n" +
 	"\x0fcluster_unix_ms\x18\v \x01(\x03R\rclusterUnixMs\x12(\n" +
-	"\x10pruned_key_epoch\x18F \x01(\x04R\x0eprunedKeyEpoch\"\xf2\x05\n" +
+	"\x10pruned_key_epoch\x18F \x01(\x04R\x0eprunedKeyEpoch\x12?\n" +
+	"\x0faudited_changes\x18P \x03(\v2\x16.cpstore.AuditedChangeR\x0eauditedChanges\"\xca\x01\n" +
+	"\rAuditedChange\x12\x16\n" +
+	"\x06action\x18\x01 \x01(\tR\x06action\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12'\n" +
+	"\x06caller\x18\x03 \x01(\v2\x0f.cpstore.CallerR\x06caller\x12\x1b\n" +
+	"\tbucket_id\x18\x04 \x01(\rR\bbucketId\x12!\n" +
+	"\frequest_json\x18\x05 \x01(\fR\vrequestJson\x12\x1f\n" +
+	"\vbucket_name\x18\x06 \x01(\tR\n" +
+	"bucketName\"\xf2\x05\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -1974,51 +2078,55 @@ func file_cluster_map_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_map_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_cluster_map_proto_goTypes = []any{
 	(Role)(0),                 // 0: cpstore.Role
 	(State)(0),                // 1: cpstore.State
 	(DiskClass)(0),            // 2: cpstore.DiskClass
 	(*ClusterMap)(nil),        // 3: cpstore.ClusterMap
-	(*Settings)(nil),          // 4: cpstore.Settings
-	(*Node)(nil),              // 5: cpstore.Node
-	(*Disk)(nil),              // 6: cpstore.Disk
-	(*Group)(nil),             // 7: cpstore.Group
-	(*Recovery)(nil),          // 8: cpstore.Recovery
-	(*Replica)(nil),           // 9: cpstore.Replica
-	(*Bucket)(nil),            // 10: cpstore.Bucket
-	(*CorsConfiguration)(nil), // 11: cpstore.CorsConfiguration
-	(*CorsRule)(nil),          // 12: cpstore.CorsRule
-	(*AccessKey)(nil),         // 13: cpstore.AccessKey
-	(*Grant)(nil),             // 14: cpstore.Grant
-	(*PrefixGrant)(nil),       // 15: cpstore.PrefixGrant
-	(*WatchMapRequest)(nil),   // 16: cpstore.WatchMapRequest
-	(*GetMapRequest)(nil),     // 17: cpstore.GetMapRequest
-	(*RetentionPolicy)(nil),   // 18: cpstore.RetentionPolicy
+	(*AuditedChange)(nil),     // 4: cpstore.AuditedChange
+	(*Settings)(nil),          // 5: cpstore.Settings
+	(*Node)(nil),              // 6: cpstore.Node
+	(*Disk)(nil),              // 7: cpstore.Disk
+	(*Group)(nil),             // 8: cpstore.Group
+	(*Recovery)(nil),          // 9: cpstore.Recovery
+	(*Replica)(nil),           // 10: cpstore.Replica
+	(*Bucket)(nil),            // 11: cpstore.Bucket
+	(*CorsConfiguration)(nil), // 12: cpstore.CorsConfiguration
+	(*CorsRule)(nil),          // 13: cpstore.CorsRule
+	(*AccessKey)(nil),         // 14: cpstore.AccessKey
+	(*Grant)(nil),             // 15: cpstore.Grant
+	(*PrefixGrant)(nil),       // 16: cpstore.PrefixGrant
+	(*WatchMapRequest)(nil),   // 17: cpstore.WatchMapRequest
+	(*GetMapRequest)(nil),     // 18: cpstore.GetMapRequest
+	(*Caller)(nil),            // 19: cpstore.Caller
+	(*RetentionPolicy)(nil),   // 20: cpstore.RetentionPolicy
 }
 var file_cluster_map_proto_depIdxs = []int32{
-	4,  // 0: cpstore.ClusterMap.settings:type_name -> cpstore.Settings
-	5,  // 1: cpstore.ClusterMap.nodes:type_name -> cpstore.Node
-	6,  // 2: cpstore.ClusterMap.disks:type_name -> cpstore.Disk
-	7,  // 3: cpstore.ClusterMap.groups:type_name -> cpstore.Group
-	10, // 4: cpstore.ClusterMap.buckets:type_name -> cpstore.Bucket
-	13, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
-	0,  // 6: cpstore.Node.role:type_name -> cpstore.Role
-	1,  // 7: cpstore.Node.state:type_name -> cpstore.State
-	1,  // 8: cpstore.Disk.state:type_name -> cpstore.State
-	2,  // 9: cpstore.Disk.class:type_name -> cpstore.DiskClass
-	9,  // 10: cpstore.Group.replicas:type_name -> cpstore.Replica
-	8,  // 11: cpstore.Group.recovery:type_name -> cpstore.Recovery
-	11, // 12: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
-	18, // 13: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
-	12, // 14: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
-	14, // 15: cpstore.AccessKey.grants:type_name -> cpstore.Grant
-	15, // 16: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	5,  // 0: cpstore.ClusterMap.settings:type_name -> cpstore.Settings
+	6,  // 1: cpstore.ClusterMap.nodes:type_name -> cpstore.Node
+	7,  // 2: cpstore.ClusterMap.disks:type_name -> cpstore.Disk
+	8,  // 3: cpstore.ClusterMap.groups:type_name -> cpstore.Group
+	11, // 4: cpstore.ClusterMap.buckets:type_name -> cpstore.Bucket
+	14, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
+	4,  // 6: cpstore.ClusterMap.audited_changes:type_name -> cpstore.AuditedChange
+	19, // 7: cpstore.AuditedChange.caller:type_name -> cpstore.Caller
+	0,  // 8: cpstore.Node.role:type_name -> cpstore.Role
+	1,  // 9: cpstore.Node.state:type_name -> cpstore.State
+	1,  // 10: cpstore.Disk.state:type_name -> cpstore.State
+	2,  // 11: cpstore.Disk.class:type_name -> cpstore.DiskClass
+	10, // 12: cpstore.Group.replicas:type_name -> cpstore.Replica
+	9,  // 13: cpstore.Group.recovery:type_name -> cpstore.Recovery
+	12, // 14: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
+	20, // 15: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
+	13, // 16: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
+	15, // 17: cpstore.AccessKey.grants:type_name -> cpstore.Grant
+	16, // 18: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_cluster_map_proto_init() }
@@ -2026,6 +2134,7 @@ func file_cluster_map_proto_init() {
 	if File_cluster_map_proto != nil {
 		return
 	}
+	file_rpc_proto_init()
 	file_retention_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2033,7 +2142,7 @@ func file_cluster_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_map_proto_rawDesc), len(file_cluster_map_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

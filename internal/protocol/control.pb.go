@@ -1031,8 +1031,10 @@ type CreateBucketRequest struct {
 	IsRangeGuardDisabled bool       `protobuf:"varint,5,opt,name=is_range_guard_disabled,json=isRangeGuardDisabled,proto3" json:"is_range_guard_disabled,omitempty"`
 	RetentionMs          uint64     `protobuf:"varint,25,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	Versioning           Versioning `protobuf:"varint,26,opt,name=versioning,proto3,enum=cpstore.Versioning" json:"versioning,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For the audit log. The gateway has checked the grant.
+	Caller        *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateBucketRequest) Reset() {
@@ -1114,6 +1116,13 @@ func (x *CreateBucketRequest) GetVersioning() Versioning {
 	return Versioning_VERSIONING_DISABLED
 }
 
+func (x *CreateBucketRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 // UpdateBucketRequest changes the settings that are present.
 type UpdateBucketRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1122,9 +1131,11 @@ type UpdateBucketRequest struct {
 	KnownEpoch           uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	IsRangeGuardDisabled *bool  `protobuf:"varint,3,opt,name=is_range_guard_disabled,json=isRangeGuardDisabled,proto3,oneof" json:"is_range_guard_disabled,omitempty"`
 	// One without rules removes them.
-	Cors          *CorsConfiguration `protobuf:"bytes,20,opt,name=cors,proto3" json:"cors,omitempty"`
-	RetentionMs   *uint64            `protobuf:"varint,25,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
-	Versioning    *Versioning        `protobuf:"varint,26,opt,name=versioning,proto3,enum=cpstore.Versioning,oneof" json:"versioning,omitempty"`
+	Cors        *CorsConfiguration `protobuf:"bytes,20,opt,name=cors,proto3" json:"cors,omitempty"`
+	RetentionMs *uint64            `protobuf:"varint,25,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
+	Versioning  *Versioning        `protobuf:"varint,26,opt,name=versioning,proto3,enum=cpstore.Versioning,oneof" json:"versioning,omitempty"`
+	// For the audit log. The gateway has checked the grant.
+	Caller        *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1201,11 +1212,20 @@ func (x *UpdateBucketRequest) GetVersioning() Versioning {
 	return Versioning_VERSIONING_DISABLED
 }
 
+func (x *UpdateBucketRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 type DeleteBucketRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BucketId BucketID               `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	// Optional, as in CreateBucketRequest. A deletion that was refused later is not started again.
-	KnownEpoch    uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	KnownEpoch uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	// For the audit log. The gateway has checked the grant.
+	Caller        *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1252,6 +1272,13 @@ func (x *DeleteBucketRequest) GetKnownEpoch() uint64 {
 		return x.KnownEpoch
 	}
 	return 0
+}
+
+func (x *DeleteBucketRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
 }
 
 // CreateKeyRequest carries an ID and a secret that the caller generated, which makes a retry idempotent.
@@ -2386,7 +2413,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\acpstore\x1a\x11cluster_map.proto\x1a\frepair.proto\x1a\x0fretention.proto\"!\n" +
+	"\rcontrol.proto\x12\acpstore\x1a\x11cluster_map.proto\x1a\frepair.proto\x1a\trpc.proto\x1a\x0fretention.proto\"!\n" +
 	"\tMapChange\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xa4\x01\n" +
 	"\x13RegisterNodeRequest\x12!\n" +
@@ -2482,7 +2509,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a?\n" +
 	"\x11GetLatenciesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9c\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc5\x02\n" +
 	"\x13CreateBucketRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\ris_write_once\x18\x02 \x01(\bR\visWriteOnce\x12\x1d\n" +
@@ -2494,7 +2521,8 @@ const file_control_proto_rawDesc = "" +
 	"\fretention_ms\x18\x19 \x01(\x04R\vretentionMs\x123\n" +
 	"\n" +
 	"versioning\x18\x1a \x01(\x0e2\x13.cpstore.VersioningR\n" +
-	"versioning\"\xdd\x02\n" +
+	"versioning\x12'\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\x86\x03\n" +
 	"\x13UpdateBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
@@ -2504,14 +2532,16 @@ const file_control_proto_rawDesc = "" +
 	"\fretention_ms\x18\x19 \x01(\x04H\x01R\vretentionMs\x88\x01\x01\x128\n" +
 	"\n" +
 	"versioning\x18\x1a \x01(\x0e2\x13.cpstore.VersioningH\x02R\n" +
-	"versioning\x88\x01\x01B\x1a\n" +
+	"versioning\x88\x01\x01\x12'\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06callerB\x1a\n" +
 	"\x18_is_range_guard_disabledB\x0f\n" +
 	"\r_retention_msB\r\n" +
-	"\v_versioning\"S\n" +
+	"\v_versioning\"|\n" +
 	"\x13DeleteBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
-	"knownEpoch\"Y\n" +
+	"knownEpoch\x12'\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"Y\n" +
 	"\x10CreateKeyRequest\x12$\n" +
 	"\x03key\x18\x01 \x01(\v2\x12.cpstore.AccessKeyR\x03key\x12\x1f\n" +
 	"\vknown_epoch\x18F \x01(\x04R\n" +
@@ -2662,10 +2692,11 @@ var file_control_proto_goTypes = []any{
 	(DiskClass)(0),                 // 35: cpstore.DiskClass
 	(*RepairReport)(nil),           // 36: cpstore.RepairReport
 	(Versioning)(0),                // 37: cpstore.Versioning
-	(*CorsConfiguration)(nil),      // 38: cpstore.CorsConfiguration
-	(*AccessKey)(nil),              // 39: cpstore.AccessKey
-	(*Settings)(nil),               // 40: cpstore.Settings
-	(*ClusterMap)(nil),             // 41: cpstore.ClusterMap
+	(*Caller)(nil),                 // 38: cpstore.Caller
+	(*CorsConfiguration)(nil),      // 39: cpstore.CorsConfiguration
+	(*AccessKey)(nil),              // 40: cpstore.AccessKey
+	(*Settings)(nil),               // 41: cpstore.Settings
+	(*ClusterMap)(nil),             // 42: cpstore.ClusterMap
 }
 var file_control_proto_depIdxs = []int32{
 	33, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
@@ -2682,26 +2713,29 @@ var file_control_proto_depIdxs = []int32{
 	31, // 11: cpstore.ReportActivityRequest.put_latencies:type_name -> cpstore.ReportActivityRequest.PutLatenciesEntry
 	32, // 12: cpstore.ReportActivityRequest.get_latencies:type_name -> cpstore.ReportActivityRequest.GetLatenciesEntry
 	37, // 13: cpstore.CreateBucketRequest.versioning:type_name -> cpstore.Versioning
-	38, // 14: cpstore.UpdateBucketRequest.cors:type_name -> cpstore.CorsConfiguration
-	37, // 15: cpstore.UpdateBucketRequest.versioning:type_name -> cpstore.Versioning
-	39, // 16: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
-	40, // 17: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
-	41, // 18: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
-	27, // 19: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
-	28, // 20: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
-	25, // 21: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
-	26, // 22: cpstore.ActivitySample.clients:type_name -> cpstore.ClientSample
-	8,  // 23: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
-	10, // 24: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
-	6,  // 25: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
-	5,  // 26: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
-	9,  // 27: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
-	41, // 28: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	38, // 14: cpstore.CreateBucketRequest.caller:type_name -> cpstore.Caller
+	39, // 15: cpstore.UpdateBucketRequest.cors:type_name -> cpstore.CorsConfiguration
+	37, // 16: cpstore.UpdateBucketRequest.versioning:type_name -> cpstore.Versioning
+	38, // 17: cpstore.UpdateBucketRequest.caller:type_name -> cpstore.Caller
+	38, // 18: cpstore.DeleteBucketRequest.caller:type_name -> cpstore.Caller
+	40, // 19: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
+	41, // 20: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
+	42, // 21: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
+	27, // 22: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
+	28, // 23: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
+	25, // 24: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
+	26, // 25: cpstore.ActivitySample.clients:type_name -> cpstore.ClientSample
+	8,  // 26: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
+	10, // 27: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
+	6,  // 28: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
+	5,  // 29: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
+	9,  // 30: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
+	42, // 31: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2711,6 +2745,7 @@ func file_control_proto_init() {
 	}
 	file_cluster_map_proto_init()
 	file_repair_proto_init()
+	file_rpc_proto_init()
 	file_retention_proto_init()
 	file_control_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}

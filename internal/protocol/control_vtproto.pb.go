@@ -356,6 +356,7 @@ func (m *CreateBucketRequest) CloneVT() *CreateBucketRequest {
 	r.IsRangeGuardDisabled = m.IsRangeGuardDisabled
 	r.RetentionMs = m.RetentionMs
 	r.Versioning = m.Versioning
+	r.Caller = m.Caller.CloneVT()
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -380,6 +381,7 @@ func (m *UpdateBucketRequest) CloneVT() *UpdateBucketRequest {
 	r.BucketId = m.BucketId
 	r.KnownEpoch = m.KnownEpoch
 	r.Cors = m.Cors.CloneVT()
+	r.Caller = m.Caller.CloneVT()
 	if rhs := m.IsRangeGuardDisabled; rhs != nil {
 		tmpVal := *rhs
 		r.IsRangeGuardDisabled = &tmpVal
@@ -410,6 +412,7 @@ func (m *DeleteBucketRequest) CloneVT() *DeleteBucketRequest {
 	r := new(DeleteBucketRequest)
 	r.BucketId = m.BucketId
 	r.KnownEpoch = m.KnownEpoch
+	r.Caller = m.Caller.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1321,6 +1324,9 @@ func (this *CreateBucketRequest) EqualVT(that *CreateBucketRequest) bool {
 	if this.Versioning != that.Versioning {
 		return false
 	}
+	if !this.Caller.EqualVT(that.Caller) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1355,6 +1361,9 @@ func (this *UpdateBucketRequest) EqualVT(that *UpdateBucketRequest) bool {
 	if p, q := this.Versioning, that.Versioning; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if !this.Caller.EqualVT(that.Caller) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1375,6 +1384,9 @@ func (this *DeleteBucketRequest) EqualVT(that *DeleteBucketRequest) bool {
 		return false
 	}
 	if this.KnownEpoch != that.KnownEpoch {
+		return false
+	}
+	if !this.Caller.EqualVT(that.Caller) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2879,6 +2891,18 @@ func (m *CreateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Caller != nil {
+		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.Versioning != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Versioning))
 		i--
@@ -2965,6 +2989,18 @@ func (m *UpdateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Caller != nil {
+		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.Versioning != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Versioning))
 		i--
@@ -3043,6 +3079,18 @@ func (m *DeleteBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Caller != nil {
+		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.KnownEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownEpoch))
@@ -4470,6 +4518,10 @@ func (m *CreateBucketRequest) SizeVT() (n int) {
 	if m.Versioning != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Versioning))
 	}
+	if m.Caller != nil {
+		l = m.Caller.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4499,6 +4551,10 @@ func (m *UpdateBucketRequest) SizeVT() (n int) {
 	if m.Versioning != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Versioning))
 	}
+	if m.Caller != nil {
+		l = m.Caller.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4514,6 +4570,10 @@ func (m *DeleteBucketRequest) SizeVT() (n int) {
 	}
 	if m.KnownEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownEpoch))
+	}
+	if m.Caller != nil {
+		l = m.Caller.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7618,6 +7678,42 @@ func (m *CreateBucketRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Caller == nil {
+				m.Caller = &Caller{}
+			}
+			if err := m.Caller.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7804,6 +7900,42 @@ func (m *UpdateBucketRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Versioning = &v
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Caller == nil {
+				m.Caller = &Caller{}
+			}
+			if err := m.Caller.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7893,6 +8025,42 @@ func (m *DeleteBucketRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Caller == nil {
+				m.Caller = &Caller{}
+			}
+			if err := m.Caller.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -79,7 +79,8 @@ func (s *Service) deleteBucket(ctx context.Context, call *rpc.Call, request *pro
 		return nil, err
 	}
 	var generation, knownEpoch uint64
-	epoch, err := s.commit(ctx, &change{apply: func(d *draft) (err error) {
+	audited := s.newAuditedChange(call, protocol.Method_DELETE_BUCKET, request)
+	epoch, err := s.commit(ctx, &change{audited: audited, apply: func(d *draft) (err error) {
 		knownEpoch = d.limitKnownEpoch(request.KnownEpoch)
 		generation, err = d.beginDeletion(request.BucketId, knownEpoch)
 		return err

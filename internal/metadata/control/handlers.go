@@ -3,6 +3,8 @@ package control
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -59,12 +61,16 @@ func (s *Service) registerHandlers() {
 func handleChange[Request any, Pointer interface {
 	*Request
 	rpc.Message
+	proto.Message
 }](s *Service, method protocol.Method, access rpc.Access, apply func(*draft, *Request) error) {
 	rpc.Handle[Request, Pointer](s.options.Server, method, access, func(ctx context.Context, call *rpc.Call, request *Request) (rpc.Message, error) {
 		if err := s.authorizeChange(call.KeyID()); err != nil {
 			return nil, err
 		}
-		epoch, err := s.commit(ctx, &change{apply: func(d *draft) error { return apply(d, request) }})
+		epoch, err := s.commit(ctx, &change{
+			apply:   func(d *draft) error { return apply(d, request) },
+			audited: s.newAuditedChange(call, method, Pointer(request)),
+		})
 		return &protocol.MapChange{Epoch: epoch}, err
 	})
 }

@@ -21,6 +21,8 @@ type change struct {
 	// apply runs on the proposer's goroutine. If it fails, it has left the draft unchanged.
 	apply          func(*draft) error
 	isRegistration bool
+	// audited is nil for a change that the cluster makes by itself.
+	audited *protocol.AuditedChange
 	// epoch and err are set before done is closed.
 	epoch uint64
 	err   error
@@ -97,6 +99,7 @@ func (s *Service) proposeBatch(batch []*change) (epoch uint64, isChanged bool, e
 	if delta == nil {
 		return view.Epoch(), false, nil
 	}
+	delta.AuditedChanges = s.listAuditedChanges(batch, view, delta)
 	entry, err := encodeMap(delta)
 	if err != nil {
 		return 0, false, err

@@ -32,6 +32,9 @@ const (
 
 // StateMachine is the control group's multiraft.StateMachine. Each log entry is a delta that applies only at its base epoch.
 type StateMachine struct {
+	// OnAuditedChanges, if set before Load, is called from Apply with the resulting map. It must not block.
+	OnAuditedChanges func(index uint64, changes []*protocol.AuditedChange, view *clustermap.View)
+
 	genesis  *protocol.ClusterMap
 	onChange func(*protocol.ClusterMap)
 	// applied includes the entries whose batch is not yet published.
@@ -84,6 +87,9 @@ func (m *StateMachine) Apply(batch *pebble.Batch, index uint64, data []byte) (an
 	next, err := m.applied.Apply(delta)
 	if err != nil {
 		return nil, err
+	}
+	if m.OnAuditedChanges != nil {
+		m.OnAuditedChanges(index, delta.AuditedChanges, next)
 	}
 	if !m.hasRows {
 		delta = next.Delta(0)

@@ -1,0 +1,136 @@
+package auditlog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+)
+
+const (
+	fileSuffix = ".jsonl"
+	// filesPerStream is the number of full files that fit the limit of a stream.
+	filesPerStream = 8
+	// minFileBytes is the space that a shorter file is taken to use. It bounds the number of files.
+	minFileBytes = 4 << 10
+)
+
+// fileSeries holds the files STREAM-NUMBER.jsonl. It never renames or reopens one, so a log shipper needs no
+// rotation handling, and only the last line of a file can be incomplete. NUMBER is the creation time in Unix
+// milliseconds, raised above that of every other file.
+type fileSeries struct {
+	fs        vfs.FS
+	directory string
+	stream    Stream
+	maxBytes  int64
+
+	// file is the newest one, or nil if the next write must create one.
+	file       vfs.File
+	fileNumber int64
+	fileBytes  int64
+}
+
+func (s *fileSeries) formatPath(fileNumber int64) string {
+	return s.fs.PathJoin(s.directory, fmt.Sprintf("%s-%013d%s", s.stream, fileNumber, fileSuffix))
+}
+
+// writeLines appends whole lines to one file.
+func (s *fileSeries) writeLines(lines []byte) error {
+	if (s.file == nil) || (s.fileBytes+int64(len(lines)) > s.maxBytes/filesPerStream) {
+		err := s.rotateFile()
+		if err != nil {
+			return err
+		}
+	}
+	s.fileBytes += int64(len(lines))
+	_, err := s.file.Write(lines)
+	return err
+}
+
+func (s *fileSeries) syncFile() error {
+	if s.file == nil {
+		return nil
+	}
+	return s.file.SyncData()
+}
+
+func (s *fileSeries) closeFile() {
+	if s.file != nil {
+		_ = s.file.Close() // Its lines are synced, or counted as dropped.
+		s.file = nil
+	}
+}
+
+// closeIfRotatedExternally closes a file that another program has moved, removed or truncated.
+func (s *fileSeries) closeIfRotatedExternally() {
+	info, err := s.fs.Stat(s.formatPath(s.fileNumber))
+	if (err != nil) || (info.Size() != s.fileBytes) {
+		s.closeFile()
+	}
+}
+
+func (s *fileSeries) rotateFile() error {
+	err := errors.Join(s.syncFile(), filesystem.CreateDirectory(s.fs, s.directory))
+	if err != nil {
+		return err
+	}
+	s.closeFile()
+	fileNumbers, err := s.listFileNumbers()
+	if err != nil {
+		return err
+	}
+	err = s.removeOldestFiles(fileNumbers)
+	if err != nil {
+		return err
+	}
+	s.fileNumber = max(time.Now().UnixMilli(), slices.Max(append(fileNumbers, s.fileNumber))+1)
+	file, err := s.fs.Create(s.formatPath(s.fileNumber), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	s.file = file
+	s.fileBytes = 0
+	return filesystem.SyncDirectory(s.fs, s.directory)
+}
+
+// listFileNumbers returns them in ascending order.
+func (s *fileSeries) listFileNumbers() (fileNumbers []int64, _ error) {
+	names, err := s.fs.List(s.directory)
+	for _, name := range names {
+		digits, hasPrefix := strings.CutPrefix(name, string(s.stream)+"-")
+		digits, hasSuffix := strings.CutSuffix(digits, fileSuffix)
+		fileNumber, parseErr := strconv.ParseInt(digits, 10, 64)
+		if hasPrefix && hasSuffix && (parseErr == nil) {
+			fileNumbers = append(fileNumbers, fileNumber)
+		}
+	}
+	slices.Sort(fileNumbers)
+	return fileNumbers, err
+}
+
+// removeOldestFiles leaves space for one more full file. It also removes the empty files of failed writes,
+// which would otherwise evict records while the disk is full.
+func (s *fileSeries) removeOldestFiles(fileNumbers []int64) error {
+	totalBytes := s.maxBytes / filesPerStream
+	for _, fileNumber := range slices.Backward(fileNumbers) {
+		path := s.formatPath(fileNumber)
+		info, err := s.fs.Stat(path)
+		if (err == nil) && (info.Size() > 0) {
+			totalBytes += max(info.Size(), minFileBytes)
+		}
+		if (err == nil) && ((info.Size() == 0) || (totalBytes > s.maxBytes)) {
+			err = s.fs.Remove(path)
+		}
+		if (err != nil) && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}

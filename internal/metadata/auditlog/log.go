@@ -1,0 +1,192 @@
+// Package auditlog writes a metadata server's audit records to rotating files of JSON lines.
+// Appending never waits for I/O: a record that cannot be queued or written is dropped and counted.
+package auditlog
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+)
+
+const (
+	// syncInterval separates the batches of a stream, since its fsyncs may share a disk with the Raft log.
+	syncInterval = 250 * time.Millisecond
+	closeTimeout = 2 * time.Second
+	// maxQueuedBytes bounds a stream's queue, in which a record counts as recordBytes plus its key and request.
+	maxQueuedBytes = 32 << 20
+	recordBytes    = 320
+	// maxWriteBytes is the size from which encoded lines are written.
+	maxWriteBytes = 64 << 10
+	// The default of Options.MaxStreamBytes is a hundredth of the file system, up to maxDefaultStreamBytes.
+	maxDefaultStreamBytes = 1 << 30
+)
+
+// Stream names a series of files with a queue and a size limit of its own, so that frequent records evict no rare ones.
+type Stream string
+
+// The streams.
+const (
+	Overwrites     Stream = "overwrites"
+	Deletes        Stream = "deletes"
+	Administration Stream = "admin"
+)
+
+// Options configures a Log.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// MaxStreamBytes bounds the files of each stream. 0 selects the default.
+	MaxStreamBytes int64
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
+}
+
+// Log is safe for concurrent use.
+type Log struct {
+	writers map[Stream]*streamWriter
+	cancel  context.CancelFunc
+}
+
+// Open creates the directory and starts the writers.
+func Open(options Options) (*Log, error) {
+	err := filesystem.CreateDirectory(options.FS, options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	usage, err := options.FS.GetDiskUsage(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	maxBytes := cmp.Or(options.MaxStreamBytes, int64(min(usage.TotalBytes/100, maxDefaultStreamBytes)))
+	droppedCounts := promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "cpstore_audit_log_dropped_records_total",
+		Help: "Audit records that this server did not write, because its log was blocked or failed.",
+	}, []string{"stream"})
+	ctx, cancel := context.WithCancel(context.Background())
+	l := &Log{writers: map[Stream]*streamWriter{}, cancel: cancel}
+	for _, stream := range []Stream{Overwrites, Deletes, Administration} {
+		l.writers[stream] = &streamWriter{
+			files:        fileSeries{fs: options.FS, directory: options.Directory, stream: stream, maxBytes: maxBytes},
+			logger:       options.Logger,
+			failureLog:   rate.Sometimes{Interval: time.Minute},
+			droppedCount: droppedCounts.WithLabelValues(string(stream)),
+			wakeUp:       make(chan struct{}, 1),
+			done:         make(chan struct{}),
+		}
+		go l.writers[stream].runWrites(ctx)
+	}
+	return l, nil
+}
+
+// AppendRecord takes ownership of record, and does not block.
+func (l *Log) AppendRecord(stream Stream, record *Record) { l.writers[stream].enqueueRecord(record) }
+
+// Close writes the queued records, but waits for closeTimeout at most.
+func (l *Log) Close() {
+	l.cancel()
+	timeout := time.After(closeTimeout)
+	for _, writer := range l.writers {
+		select {
+		case <-writer.done:
+		case <-timeout:
+			return
+		}
+	}
+}
+
+type streamWriter struct {
+	logger       *slog.Logger
+	droppedCount prometheus.Counter
+	wakeUp       chan struct{}
+	done         chan struct{}
+
+	// These belong to runWrites.
+	files      fileSeries
+	buffer     bytes.Buffer
+	failureLog rate.Sometimes
+
+	mutex       sync.Mutex
+	queue       []*Record
+	queuedBytes int
+}
+
+func (w *streamWriter) enqueueRecord(record *Record) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.queuedBytes >= maxQueuedBytes {
+		w.droppedCount.Inc()
+		return
+	}
+	w.queue = append(w.queue, record)
+	w.queuedBytes += recordBytes + len(record.Key) + len(record.Request)
+	async.Notify(w.wakeUp)
+}
+
+func (w *streamWriter) takeRecords() []*Record {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	records := w.queue
+	w.queue = nil
+	w.queuedBytes = 0
+	return records
+}
+
+func (w *streamWriter) runWrites(ctx context.Context) {
+	defer close(w.done)
+	defer w.files.closeFile()
+	for {
+		select {
+		case <-w.wakeUp:
+			w.flushQueue()
+			_ = async.Sleep(ctx, syncInterval) // The next iteration handles a cancellation.
+		case <-ctx.Done():
+			w.flushQueue()
+			return
+		}
+	}
+}
+
+// flushQueue counts a failed batch as dropped, although a part of it may be on disk.
+func (w *streamWriter) flushQueue() {
+	records := w.takeRecords()
+	if len(records) == 0 {
+		return
+	}
+	err := w.writeRecords(records)
+	if err != nil {
+		// The file may end within a line.
+		w.files.closeFile()
+		w.droppedCount.Add(float64(len(records)))
+		w.failureLog.Do(func() { w.logger.Error("cannot write the audit log", "error", err) })
+	}
+}
+
+func (w *streamWriter) writeRecords(records []*Record) error {
+	w.files.closeIfRotatedExternally()
+	w.buffer.Reset()
+	encoder := json.NewEncoder(&w.buffer)
+	encoder.SetEscapeHTML(false)
+	for index, record := range records {
+		err := encoder.Encode(newLine(record))
+		if (err == nil) && ((w.buffer.Len() >= maxWriteBytes) || (index == len(records)-1)) {
+			err = w.files.writeLines(w.buffer.Bytes())
+			w.buffer.Reset()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return w.files.syncFile()
+}

@@ -1,0 +1,114 @@
+package access
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"path"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/metadata/auditlog"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+)
+
+type auditLine struct {
+	auditlog.Record
+	ID   string
+	Time time.Time
+}
+
+// readAuditLog waits for the pending writes, and returns a server's records by ID. None may repeat.
+func (f *fixture) readAuditLog(node *simcluster.Node) map[string]auditLine {
+	time.Sleep(2 * time.Second)
+	directory := path.Join(node.Config.DataDirectory, "audit")
+	names, err := node.GetFileSystem().List(directory)
+	require.NoError(f, err)
+	lines := map[string]auditLine{}
+	for _, name := range names {
+		file, err := node.GetFileSystem().Open(path.Join(directory, name))
+		require.NoError(f, err)
+		contents, err := io.ReadAll(file)
+		require.NoError(f, err)
+		require.NoError(f, file.Close())
+		require.NotContains(f, string(contents), f.user.Secret)
+		for encoded := range strings.Lines(string(contents)) {
+			var line auditLine
+			require.NoError(f, json.Unmarshal([]byte(encoded), &line))
+			require.NotContains(f, lines, line.ID)
+			require.WithinDuration(f, time.Now(), line.Time, time.Minute)
+			lines[line.ID] = line
+		}
+	}
+	return lines
+}
+
+func formatAuditLines(lines map[string]auditLine) (summaries []string) {
+	for _, line := range lines {
+		fields := []string{line.Action, line.AccessKeyName, line.ClientAddress, path.Join(line.Bucket, line.Key)}
+		summaries = append(summaries, strings.Join(fields, ","))
+	}
+	return summaries
+}
+
+func TestEveryReplicaLogsEachChangeOnce(t *testing.T) {
+	runWithAndWithoutTLS(t, func(f *fixture) {
+		store := f.newClient(f.user)
+		overwrite := f.putKeys(store, "s3", "native", "native")
+		retry := client.PutOptions{Identity: client.Identity{WriteID: overwrite.WriteID}}
+		require.NoError(f, getError(f.putObject(store, "native", retry)))
+		refused := client.PutOptions{Condition: client.Condition{IfAbsent: true}}
+		require.Error(f, getError(f.putObject(store, "native", refused)))
+		for range 2 {
+			require.NoError(f, getError(store.Delete(f.Context(), "runs", "native", client.DeleteOptions{})))
+		}
+		for _, target := range []string{"/runs/s3", "/scratch"} {
+			require.Equal(f, http.StatusOK, f.sendS3Request(f.administrator, http.MethodPut, target))
+			require.Equal(f, http.StatusNoContent, f.sendS3Request(f.administrator, http.MethodDelete, target))
+		}
+		f.revokeKey(f.user)
+
+		nodes := f.cluster.ListNodes(config.RoleMetadata)
+		lines := f.readAuditLog(nodes[0])
+		// A simulated host's address is its name: "admin" or "user".
+		require.ElementsMatch(f, []string{
+			"create_bucket,admin,admin,runs", "create_key,admin,admin,", "create_key,admin,admin,",
+			"overwrite,user,user,runs/native", "delete,user,user,runs/native",
+			"overwrite,operator,user,runs/s3", "delete,operator,user,runs/s3",
+			"create_bucket,operator,user,scratch", "delete_bucket,operator,user,scratch", "bucket_deleted,,,scratch",
+			"revoke_key,admin,admin,",
+		}, formatAuditLines(lines))
+		for _, node := range nodes[1:] {
+			require.Equal(f, lines, f.readAuditLog(node))
+		}
+	})
+}
+
+func TestDeleteIsLoggedAlthoughItsLeaderLogsNothing(t *testing.T) {
+	runWithAndWithoutTLS(t, func(f *fixture) {
+		store := f.newClient(f.user)
+		f.putKeys(store, "key")
+		leader := f.cluster.GetLeader(f.getShardID("key"))
+		leader.GetFileSystem().SetFaultHook(func(_ filesystem.Operation, name string) error {
+			if strings.HasSuffix(name, ".jsonl") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		require.NoError(f, getError(store.Delete(f.Context(), "runs", "key", client.DeleteOptions{})))
+		leader.PowerOff()
+		require.ErrorIs(f, f.readObject(store, "key"), client.ErrNotFound)
+		for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
+			if node != leader {
+				require.Contains(f, formatAuditLines(f.readAuditLog(node)), "delete,user,user,runs/key")
+			}
+		}
+	})
+}
