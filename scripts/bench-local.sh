@@ -5,6 +5,7 @@
 # The timers are short, so that reclamation runs during the measurement. DEV_FLAGS adds flags
 # of `cpstore dev`. The gateway is at 127.0.0.1:BASE_PORT+3 (default 7403).
 # EVICT=1 drops the fragments from the page cache every second, for peak-cold on a machine with more memory than data.
+# BACKUP=1 runs `cpstore backup --follow` beside the load.
 set -euo pipefail
 
 cpstore=${CPSTORE:-bin/cpstore}
@@ -21,6 +22,10 @@ if [[ -n ${EVICT:-} ]]; then
 		# Reclamation may delete a segment meanwhile.
 		find "$directory"/data/*/disk/segments -type f -exec dd if={} iflag=nocache count=0 \; 2>/dev/null || true
 	done &
+	pids+=($!)
+fi
+if [[ -n ${BACKUP:-} ]]; then
+	"$cpstore" backup "$directory/backup" --follow --config "$directory/client.toml" >&2 &
 	pids+=($!)
 fi
 "$cpstore" bench --config "$directory/client.toml" "$@"
