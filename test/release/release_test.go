@@ -121,13 +121,16 @@ func TestDeploymentFilesAreValid(t *testing.T) {
 	require.Contains(t, w.run(executable, "init", filepath.Join(directory, "deploy", "inventory.toml"), "example"), "tls=true")
 
 	// systemd-analyze requires that the command exists, and exits with 0 after warnings.
-	unit, err := os.ReadFile(filepath.Join(directory, "deploy", "cpstore@.service"))
-	require.NoError(t, err)
-	unitPath := filepath.Join(w.directory, "cpstore@storage-1.service")
-	require.NoError(t, os.WriteFile(unitPath, []byte(strings.ReplaceAll(string(unit), "/usr/local/bin/cpstore", executable)), 0o644))
-	output := testcluster.RunCommand(t, w.newCommand("systemd-analyze", "verify", unitPath))
-	require.Zero(t, output.ExitCode, output.Stderr)
-	require.NotContains(t, output.Stderr, "cpstore@")
+	for _, name := range []string{"cpstore@.service", "cpstore-backup.service"} {
+		unit, err := os.ReadFile(filepath.Join(directory, "deploy", name))
+		require.NoError(t, err)
+		unitPath := filepath.Join(w.directory, strings.Replace(name, "@", "@storage-1", 1))
+		localUnit := strings.ReplaceAll(string(unit), "/usr/local/bin/cpstore", executable)
+		require.NoError(t, os.WriteFile(unitPath, []byte(localUnit), 0o644))
+		output := testcluster.RunCommand(t, w.newCommand("systemd-analyze", "verify", unitPath))
+		require.Zero(t, output.ExitCode, output.Stderr)
+		require.NotContains(t, output.Stderr, strings.TrimSuffix(name, ".service"))
+	}
 
 	completions := w.run("bash", "-c", `source /usr/share/bash-completion/bash_completion; PATH=$0:$PATH; source <(cpstore completion bash)
 		COMP_LINE='cpstore drain n' COMP_WORDS=(cpstore drain n) COMP_CWORD=2 COMP_POINT=15; __start_cpstore; echo "${COMPREPLY[@]}"`, directory)
