@@ -23,6 +23,9 @@ type BucketInfo struct {
 	IsRangeGuardDisabled bool
 	CORSRules            []CORSRule
 	CreatedAt            time.Time
+	Retention            time.Duration
+	// Versioning is VersioningEnabled while Retention is positive.
+	Versioning Versioning
 }
 
 // BucketOptions are the options of CreateBucket.
@@ -32,6 +35,10 @@ type BucketOptions struct {
 	// IsRangeGuardDisabled makes gateways serve every range from the current version, as Amazon S3 does.
 	// By default they refuse a range if the key was overwritten since the same reader opened it.
 	IsRangeGuardDisabled bool
+	// Retention, if positive, keeps each replaced or deleted version for that long, whatever the Versioning.
+	// Until then it can be read and undeleted, and only an administrator can remove it.
+	Retention  time.Duration
+	Versioning Versioning
 }
 
 // BucketUpdate holds the settings that can change. A nil field keeps its value.
@@ -39,19 +46,26 @@ type BucketUpdate struct {
 	IsRangeGuardDisabled *bool
 	// CORSRules replaces all rules.
 	CORSRules *[]CORSRule
+	// Retention also applies to the versions that are already retained.
+	Retention  *time.Duration
+	Versioning *Versioning
+	// MayShortenRetention and an administrator key are required to lower Retention, also to 0.
+	MayShortenRetention bool
 }
 
 // CreateBucket creates a bucket, or fails with ErrBucketExists.
 func (c *Client) CreateBucket(ctx context.Context, name string, options BucketOptions) error {
-	err := convertInvalid(protocol.ValidateBucketName(name))
+	retentionMs, err := encodeRetention(options.Retention)
+	err = cmp.Or(convertInvalid(protocol.ValidateBucketName(name)), err)
 	if err == nil {
 		err = c.changeBuckets(ctx, protocol.Method_CREATE_BUCKET, func(view *clustermap.View) (rpc.Message, error) {
 			requestID := c.NewWriteID()
 			request := &protocol.CreateBucketRequest{
 				Name: name, RequestId: requestID[:], KnownEpoch: view.Epoch(),
 				IsWriteOnce: options.IsWriteOnce, IsRangeGuardDisabled: options.IsRangeGuardDisabled,
+				RetentionMs: retentionMs, Versioning: protocol.Versioning(options.Versioning),
 			}
-			if options.IsRangeGuardDisabled {
+			if options != (BucketOptions{IsWriteOnce: options.IsWriteOnce}) {
 				return request, checkBucketSettingSupport(view)
 			}
 			return request, nil
@@ -61,6 +75,7 @@ func (c *Client) CreateBucket(ctx context.Context, name string, options BucketOp
 }
 
 // UpdateBucket changes a bucket's settings. They reach the servers with the cluster map, normally within a second.
+// A new Retention or Versioning holds on every shard once the call has succeeded. After an error, repeat it.
 func (c *Client) UpdateBucket(ctx context.Context, name string, update BucketUpdate) error {
 	err := c.changeBuckets(ctx, protocol.Method_UPDATE_BUCKET, func(view *clustermap.View) (rpc.Message, error) {
 		bucket, err := findBucket(view, name)
@@ -70,8 +85,15 @@ func (c *Client) UpdateBucket(ctx context.Context, name string, update BucketUpd
 		if update.CORSRules != nil {
 			request.Cors = encodeCORSRules(*update.CORSRules)
 		}
-		return request, cmp.Or(err, checkBucketSettingSupport(view))
+		return request, cmp.Or(err, update.encodeRetentionPolicy(request), checkBucketSettingSupport(view))
 	})
+	if (err == nil) && ((update.Retention != nil) || (update.Versioning != nil)) {
+		err = c.syncRetentionPolicy(ctx, name)
+		if err != nil {
+			err = fmt.Errorf("%w: the setting is stored, but some shard may not apply it yet: %s",
+				ErrOutcomeUnknown, err.Error())
+		}
+	}
 	return wrapError("update bucket", name, "", err)
 }
 
@@ -169,5 +191,7 @@ func newBucketInfo(bucket *protocol.Bucket) BucketInfo {
 		IsWriteOnce:          bucket.IsWriteOnce,
 		IsRangeGuardDisabled: bucket.IsRangeGuardDisabled,
 		CreatedAt:            convertTime(bucket.CreatedUnixMs),
+		Retention:            time.Duration(bucket.RetentionPolicy.GetRetentionMs()) * time.Millisecond,
+		Versioning:           Versioning(bucket.RetentionPolicy.GetEffectiveVersioning()),
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ type DownloadOptions struct {
 	// Include, unless empty, selects the entries that match one of these globs; see PublishOptions.Exclude.
 	// If none does, the error is ErrNotFound.
 	Include []string
+	// ManifestVersionID, if set, selects a retained version of the manifest, such as that of a deleted run.
+	ManifestVersionID VersionID
 	// Concurrency and Progress are as in PublishOptions.
 	Concurrency int
 	Progress    func(Progress)
@@ -34,6 +37,7 @@ type DownloadOptions struct {
 // Download fills directory with exactly the entries that PREFIX/manifest.json describes, or fails with an error that
 // names the file, and adds none. The result's Manifest holds the selected entries. It writes nothing
 // outside directory and its own hidden staging directory, whatever the manifest says.
+// A file that was deleted or overwritten is read from its retained version, if there is one.
 //
 // The directory must be absent or empty. An absent one appears atomically. An existing one keeps
 // its inode and its access rights, and receives its entries once all of them are complete and durable.
@@ -60,12 +64,12 @@ func (c *Client) downloadRun(
 	if err := localfile.CheckEmpty(directory); err != nil {
 		return RunInfo{}, err
 	}
-	if options.Wait || options.WaitTimeout > 0 {
+	if (options.Wait || (options.WaitTimeout > 0)) && (options.ManifestVersionID == 0) {
 		if err := c.waitForManifest(ctx, bucket, prefix, options.WaitTimeout); err != nil {
 			return RunInfo{}, err
 		}
 	}
-	run, err := c.readSelectedEntries(ctx, bucket, prefix, include, nil)
+	run, err := c.readSelectedEntries(ctx, bucket, prefix, options.ManifestVersionID, include, nil)
 	if err != nil {
 		return RunInfo{}, err
 	}
@@ -107,9 +111,9 @@ func (c *Client) waitForManifest(parent context.Context, bucket, prefix string, 
 
 // readSelectedEntries is readManifest followed by selectEntries. It fails if include selects nothing.
 func (c *Client) readSelectedEntries(
-	ctx context.Context, bucket, prefix string, include, exclude globSet,
+	ctx context.Context, bucket, prefix string, manifestVersionID VersionID, include, exclude globSet,
 ) (RunInfo, error) {
-	run, err := c.readManifest(ctx, bucket, prefix)
+	run, err := c.readManifestVersion(ctx, bucket, joinKey(prefix, ManifestName), manifestVersionID)
 	if err != nil {
 		return RunInfo{}, err
 	}
@@ -170,16 +174,36 @@ func (d *download) downloadFile(ctx context.Context, file *ManifestFile, addByte
 	err := d.tree.WriteFile(file.GetLocalPath(), func(output *os.File, isPartial bool) error {
 		if isPartial {
 			err := d.resumeFile(ctx, key, *file, output, addBytes)
-			if !errors.Is(err, errContentDiffers) {
+			if !errors.Is(err, ErrVersionChanged) {
 				return err
 			}
 			if err := discardContent(output, addBytes); err != nil {
 				return err
 			}
 		}
-		return d.fetchRemainder(ctx, key, newContentVerifier(*file, DigestSelection{}), output, addBytes)
+		return d.fetchFile(ctx, key, *file, output, addBytes)
 	})
 	return wrapError("download", d.bucket, key, err)
+}
+
+// fetchFile fills an empty output from the current version or, if that differs from file, from a retained one.
+func (d *download) fetchFile(
+	ctx context.Context, key string, file ManifestFile, output *os.File, addBytes func(int64),
+) error {
+	currentErr := d.fetchRemainder(ctx, key, newContentVerifier(file, DigestSelection{}), output, addBytes)
+	if !errors.Is(currentErr, ErrVersionChanged) {
+		return currentErr
+	}
+	versionID, err := d.client.findRetainedFile(ctx, d.bucket, key, file)
+	if versionID == 0 {
+		return cmp.Or(err, currentErr)
+	}
+	if err := discardContent(output, addBytes); err != nil {
+		return err
+	}
+	verifier := newContentVerifier(file, DigestSelection{})
+	verifier.versionID = versionID
+	return d.fetchRemainder(ctx, key, verifier, output, addBytes)
 }
 
 // resumeFile hashes what output holds, and appends the rest. It fails with errContentDiffers if the result is wrong.

@@ -48,6 +48,8 @@ type GetOptions struct {
 	Range *Range
 	// IfVersion, if set, makes Get fail with ErrPreconditionFailed unless it is the current version.
 	IfVersion uint64
+	// VersionID, if set, selects a current or a retained version. See also ErrDeleteMarker.
+	VersionID VersionID
 	// IncludeParts fills ObjectInfo.Parts for a multipart object.
 	IncludeParts bool
 	// Progress receives the size of each piece that GetTo or GetFile has written.
@@ -79,7 +81,7 @@ type Reader struct {
 	firstFailure atomic.Pointer[error]
 }
 
-// Get opens the key's current version. If the object or the range has at most 256 KiB, it may start to fetch
+// Get opens a version of the key. If the object or the range has at most 256 KiB, it may start to fetch
 // the data before the first read. ctx governs the Reader until it is closed.
 func (c *Client) Get(ctx context.Context, bucket, key string, options GetOptions) (*Reader, error) {
 	get, err := c.startGet(ctx, bucket, key, options)
@@ -91,6 +93,7 @@ func (c *Client) openReader(
 ) (*Reader, error) {
 	// A whole read of a multipart object needs the parts for their checksums.
 	request := &protocol.LookupRequest{Length: MaxObjectBytes, IncludeParts: options.IncludeParts || options.Range == nil}
+	request.VersionId = uint64(options.VersionID)
 	if options.Range != nil && options.Range.Suffix == 0 {
 		if offset, end, isValid := options.Range.resolve(MaxObjectBytes); isValid {
 			request.Offset, request.Length = uint64(offset), uint64(end-offset)
@@ -119,6 +122,7 @@ func (c *Client) openReader(
 	}
 	r := &Reader{client: c, info: info, inlineData: response.InlineData, isInline: int64(len(response.InlineData)) == info.Size, includeParts: options.IncludeParts}
 	r.locations = locations{client: c, target: t, version: info.Version, size: info.Size}
+	r.locations.versionID = options.VersionID
 	r.stream.reader = r
 	r.provisionalFetch = fetch
 	r.traced = traced

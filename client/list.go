@@ -63,24 +63,11 @@ func (c *Client) List(ctx context.Context, bucket string, options ListOptions) i
 // ListPage returns one page of List. An unreachable shard is an error, never a shorter page.
 func (c *Client) ListPage(ctx context.Context, bucket string, options ListOptions) (page Page, err error) {
 	err = c.useBucket(ctx, bucket, func(current incarnation) error {
-		bucketID := current.bucketID
-		if max(len(options.Prefix), len(options.Delimiter), len(options.StartAfter)) > MaxKeyBytes {
-			return fmt.Errorf("%w: prefix, delimiter and start key have %d, %d and %d bytes, the limit is %d each",
-				ErrInvalidArgument, len(options.Prefix), len(options.Delimiter), len(options.StartAfter), MaxKeyBytes)
+		request, err := newListRequest(ctx, current, options)
+		if err != nil {
+			return err
 		}
-		limit, start := getPageSize(options.Limit), computeListStart(options)
-		access := readsession.GetAccess(ctx)
-		compareEntries := func(a, b *protocol.ListEntry) int { return cmp.Compare(a.Key, b.Key) }
-		entries, isTruncated, err := mergeShardPages(ctx, c, bucketID, limit, compareEntries, func(ctx context.Context, address string, shardIDs []protocol.ShardID) (shardPage[*protocol.ListEntry], error) {
-			request := &protocol.ListObjectsRequest{
-				ShardIds: shardIDs, BucketId: bucketID, Prefix: options.Prefix, Start: start, Delimiter: options.Delimiter, Limit: uint32(limit),
-				ReaderId: access.ReaderID, ReadStep: access.Step, UsesListedSizes: access.UsesListedSizes,
-				Caller: protocol.GetCaller(ctx),
-			}
-			response := &protocol.ListObjectsResponse{}
-			_, err := c.router.Pool().Call(ctx, address, rpc.Request{Method: protocol.Method_LIST_OBJECTS, Message: request, Response: response})
-			return shardPage[*protocol.ListEntry]{response.Entries, response.IsTruncated, response.Redirects}, err
-		})
+		entries, isTruncated, err := c.fetchListEntries(ctx, protocol.Method_LIST_OBJECTS, request)
 		if err == nil {
 			err = c.reopenListedKeys(ctx, bucket, current, entries)
 		}
@@ -89,15 +76,55 @@ func (c *Client) ListPage(ctx context.Context, bucket string, options ListOption
 		}
 		page = Page{Entries: make([]ListEntry, len(entries)), IsTruncated: isTruncated}
 		for index, entry := range entries {
-			if entry.Object == nil {
-				page.Entries[index] = ListEntry{ObjectInfo: ObjectInfo{Bucket: bucket, Key: entry.Key}, IsPrefix: true}
-			} else if page.Entries[index].ObjectInfo, err = newObjectInfo(bucket, entry.Key, entry.Object); err != nil {
+			page.Entries[index], err = newListEntry(bucket, entry)
+			if err != nil {
 				return err
 			}
 		}
 		return nil
 	})
 	return page, wrapError("list", bucket, options.Prefix, err)
+}
+
+// newListRequest returns a request without shard IDs.
+func newListRequest(ctx context.Context, bucket incarnation, options ListOptions) (*protocol.ListObjectsRequest, error) {
+	if max(len(options.Prefix), len(options.Delimiter), len(options.StartAfter)) > MaxKeyBytes {
+		return nil, fmt.Errorf("%w: prefix, delimiter and start key have %d, %d and %d bytes, the limit is %d each",
+			ErrInvalidArgument, len(options.Prefix), len(options.Delimiter), len(options.StartAfter), MaxKeyBytes)
+	}
+	access := readsession.GetAccess(ctx)
+	return &protocol.ListObjectsRequest{
+		BucketId: bucket.bucketID, Prefix: options.Prefix, Delimiter: options.Delimiter,
+		Start: computeListStart(options), Limit: uint32(getPageSize(options.Limit)),
+		ReaderId: access.ReaderID, ReadStep: access.Step, UsesListedSizes: access.UsesListedSizes,
+		Caller: protocol.GetCaller(ctx),
+	}, nil
+}
+
+// fetchListEntries sends request to the leaders of all shards, and merges their entries.
+func (c *Client) fetchListEntries(
+	ctx context.Context, method protocol.Method, request *protocol.ListObjectsRequest,
+) (entries []*protocol.ListEntry, isTruncated bool, err error) {
+	type entryPage = shardPage[*protocol.ListEntry]
+	compareEntries := func(a, b *protocol.ListEntry) int {
+		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(b.Sequence, a.Sequence))
+	}
+	fetchPage := func(ctx context.Context, address string, shardIDs []protocol.ShardID) (entryPage, error) {
+		message := request.CloneVT()
+		message.ShardIds = shardIDs
+		response := &protocol.ListObjectsResponse{}
+		_, err := c.router.Pool().Call(ctx, address, rpc.Request{Method: method, Message: message, Response: response})
+		return entryPage{response.Entries, response.IsTruncated, response.Redirects}, err
+	}
+	return mergeShardPages(ctx, c, request.BucketId, int(request.Limit), compareEntries, fetchPage)
+}
+
+func newListEntry(bucket string, entry *protocol.ListEntry) (ListEntry, error) {
+	if entry.Object == nil {
+		return ListEntry{ObjectInfo: ObjectInfo{Bucket: bucket, Key: entry.Key}, IsPrefix: true}, nil
+	}
+	info, err := newObjectInfo(bucket, entry.Key, entry.Object)
+	return ListEntry{ObjectInfo: info}, err
 }
 
 // computeListStart returns the inclusive lower bound on keys that options.StartAfter implies.

@@ -22,8 +22,10 @@ type locations struct {
 	client  *Client
 	target  target
 	version uint64
-	size    int64
-	hasRead atomic.Bool
+	// versionID is GetOptions.VersionID.
+	versionID VersionID
+	size      int64
+	hasRead   atomic.Bool
 
 	mutex sync.Mutex
 	// windows is ordered from newest to oldest.
@@ -109,13 +111,14 @@ func (l *locations) fetchStripe(ctx context.Context, offset int64) (*protocol.St
 	return nil, fmt.Errorf("%w: version %d has no stripe at offset %d", ErrUnreadable, l.version, offset)
 }
 
-// lookUpVersion uses a lookup, which writes nothing, while the version is current, and ExtendRead afterwards.
+// lookUpVersion uses a lookup, which writes nothing, while that finds the version, and ExtendRead afterwards.
 func (l *locations) lookUpVersion(ctx context.Context, offset, length uint64) (*protocol.LookupResponse, error) {
 	l.mutex.Lock()
 	isSuperseded := l.isSuperseded
 	l.mutex.Unlock()
 	if !isSuperseded {
-		response, err := l.client.lookUpKey(ctx, l.target, &protocol.LookupRequest{Offset: offset, Length: length}, nil)
+		request := &protocol.LookupRequest{Offset: offset, Length: length, VersionId: uint64(l.versionID)}
+		response, err := l.client.lookUpKey(ctx, l.target, request, nil)
 		isGone := errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalidRange) || errors.Is(err, ErrBucketNotFound)
 		if !isGone && (err != nil || response.Object.GetVersion() == l.version) {
 			return response, err

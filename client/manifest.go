@@ -201,8 +201,12 @@ func compareStructure(local, expected Manifest) []RunProblem {
 
 // readManifest returns the run whose manifest is at prefix.
 func (c *Client) readManifest(ctx context.Context, bucket, prefix string) (RunInfo, error) {
-	key := joinKey(prefix, ManifestName)
-	reader, err := c.Get(ctx, bucket, key, GetOptions{})
+	return c.readManifestVersion(ctx, bucket, joinKey(prefix, ManifestName), 0)
+}
+
+// readManifestVersion returns the run that one version of a manifest describes; see GetOptions.VersionID.
+func (c *Client) readManifestVersion(ctx context.Context, bucket, key string, versionID VersionID) (RunInfo, error) {
+	reader, err := c.Get(ctx, bucket, key, GetOptions{VersionID: versionID})
 	if err != nil {
 		return RunInfo{}, err
 	}

@@ -30,8 +30,9 @@ func (c *Checksum) UnmarshalText(text []byte) error {
 type ObjectInfo struct {
 	Bucket, Key string
 	// Version grows with each write of the key and never repeats, even after a delete.
-	Version uint64
-	Size    int64
+	Version   uint64
+	VersionID VersionID
+	Size      int64
 	// Checksum is that of the content or, if PartCount is positive, of the parts' concatenated checksums.
 	Checksum Checksum
 	// ETag is unquoted.
@@ -71,6 +72,7 @@ func newObjectInfo(bucket, key string, object *protocol.Object) (ObjectInfo, err
 		Bucket:      bucket,
 		Key:         key,
 		Version:     object.Version,
+		VersionID:   VersionID(object.ResolveVersionID()),
 		Size:        int64(object.Size),
 		ETag:        object.ComputeETag(),
 		ModifiedAt:  convertTime(object.ModifiedUnixMs),

@@ -53,6 +53,9 @@ type Outcome struct {
 	ModifiedAt      time.Time
 	// Receipt is CommitOptions.Receipt of the commit that decided the write.
 	Receipt string
+	// VersionID identifies the version or the delete marker that a committed write has added, restored or removed.
+	VersionID      VersionID
+	IsDeleteMarker bool
 }
 
 func newOutcome(write *protocol.Write, outcome *protocol.Outcome) Outcome {
@@ -63,6 +66,8 @@ func newOutcome(write *protocol.Write, outcome *protocol.Outcome) Outcome {
 		PreviousVersion: outcome.GetPreviousVersion(),
 		ModifiedAt:      convertTime(outcome.GetModifiedUnixMs()),
 		Receipt:         string(outcome.GetReceipt()),
+		VersionID:       getOutcomeVersionID(outcome),
+		IsDeleteMarker:  outcome.GetIsDeleteMarker(),
 	}
 }
 
@@ -70,7 +75,7 @@ func newOutcome(write *protocol.Write, outcome *protocol.Outcome) Outcome {
 var errOverwriteDenied = fmt.Errorf("%w: %w: the key exists, and a create grant allows no overwrite",
 	ErrPermissionDenied, ErrPreconditionFailed)
 
-// proposeWrite proposes a Commit or a Delete. Any outcome but a commit is an *Error with the write ID.
+// proposeWrite proposes a command with a write ID. Any outcome but a commit is an *Error with the write ID.
 func (c *Client) proposeWrite(ctx context.Context, operation string, t target, write *protocol.Write, command *protocol.Command) (Outcome, error) {
 	var result *protocol.CommandResult
 	step, err := c.admitWrite(ctx, t, command)
@@ -97,6 +102,11 @@ func (c *Client) proposeWrite(ctx context.Context, operation string, t target, w
 		err = errOverwriteDenied
 	case result.Outcome.ViolatesImmutability:
 		err = c.newImmutableError(t)
+	case result.Outcome.ViolatesRetention:
+		err = fmt.Errorf("%w: the bucket has a retention, so only an administrator may delete a version permanently",
+			ErrPermissionDenied)
+	case result.Outcome.IsVersionMissing:
+		err = fmt.Errorf("%w: the key has no such retained version", ErrNotFound)
 	case outcome.PreviousVersion == 0:
 		err = fmt.Errorf("%w: the key is absent", ErrPreconditionFailed)
 	default:
@@ -126,15 +136,25 @@ type DeleteOptions struct {
 
 // Delete removes a key's current version. Without a condition, deleting an
 // absent key succeeds with PreviousVersion 0. Reads in progress are not affected.
-func (c *Client) Delete(ctx context.Context, bucket, key string, options DeleteOptions) (outcome Outcome, err error) {
-	if err := options.validate(); err != nil {
-		return Outcome{}, wrapError("delete", bucket, key, err)
+// A bucket that retains versions keeps the deleted one, and adds a delete marker even for an absent key.
+func (c *Client) Delete(ctx context.Context, bucket, key string, options DeleteOptions) (Outcome, error) {
+	return c.runWrite(ctx, "delete", bucket, key, options.Identity, func(write *protocol.Write) *protocol.Command {
+		request := &protocol.Delete{Write: write, Condition: options.encode()}
+		return &protocol.Command{Operation: &protocol.Command_Delete{Delete: request}}
+	})
+}
+
+// runWrite performs a write that stages no data.
+func (c *Client) runWrite(ctx context.Context, operation, bucket, key string, identity Identity,
+	buildCommand func(*protocol.Write) *protocol.Command,
+) (outcome Outcome, err error) {
+	if err := identity.validate(); err != nil {
+		return Outcome{}, wrapError(operation, bucket, key, err)
 	}
-	ctx, traced := c.startOperation(ctx, "delete", bucket, key)
+	ctx, traced := c.startOperation(ctx, operation, bucket, key)
 	defer func() { c.endOperation(traced, err) }()
-	err = c.useWrite(ctx, "delete", bucket, key, options.Identity, func(t target, write *protocol.Write) error {
-		operation := &protocol.Command_Delete{Delete: &protocol.Delete{Write: write, Condition: options.encode()}}
-		outcome, err = c.proposeWrite(ctx, "delete", t, write, &protocol.Command{Operation: operation})
+	err = c.useWrite(ctx, operation, bucket, key, identity, func(t target, write *protocol.Write) error {
+		outcome, err = c.proposeWrite(ctx, operation, t, write, buildCommand(write))
 		return err
 	})
 	return outcome, err

@@ -330,5 +330,6 @@ func (c *Client) commitObject(ctx context.Context, operation string, t target, c
 	}
 	info, err := newObjectInfo(t.bucket, t.key, commit.Object)
 	info.Version, info.ModifiedAt, info.WriteID = outcome.Version, outcome.ModifiedAt, outcome.WriteID
+	info.VersionID = outcome.VersionID
 	return info, t.wrapError(operation, err)
 }

@@ -30,6 +30,8 @@ func describeDifference(actual, expected ManifestFile) error {
 // contentVerifier is a writer that compares what it receives with a manifest entry.
 type contentVerifier struct {
 	expected ManifestFile
+	// versionID selects the version that readRunFile reads. The default is the current one.
+	versionID VersionID
 	// offset is the number of bytes that were hashed.
 	offset   int64
 	hasher   xxh3.Hasher
@@ -77,7 +79,7 @@ func checkRunObject(info ObjectInfo, lookupErr error, expected ManifestFile) err
 func (c *Client) readRunFile(
 	ctx context.Context, bucket, key string, verifier *contentVerifier, writer io.Writer,
 ) error {
-	reader, err := c.Get(ctx, bucket, key, GetOptions{})
+	reader, err := c.Get(ctx, bucket, key, GetOptions{VersionID: verifier.versionID})
 	if err != nil {
 		return checkRunObject(ObjectInfo{}, err, verifier.expected)
 	}

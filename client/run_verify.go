@@ -57,7 +57,7 @@ func (v *verification) verifyRun(ctx context.Context) (RunInfo, error) {
 	if err := errors.Join(includeErr, excludeErr); err != nil {
 		return RunInfo{}, err
 	}
-	run, err := v.client.readSelectedEntries(ctx, v.bucket, v.prefix, include, exclude)
+	run, err := v.client.readSelectedEntries(ctx, v.bucket, v.prefix, 0, include, exclude)
 	if err != nil {
 		return RunInfo{}, err
 	}

@@ -14,6 +14,8 @@ const maxLookupWait = 20 * time.Second
 
 // StatOptions are the options of StatWithOptions.
 type StatOptions struct {
+	// VersionID is as in GetOptions.
+	VersionID VersionID
 	// IncludeParts fills ObjectInfo.Parts for a multipart object.
 	IncludeParts bool
 }
@@ -36,6 +38,9 @@ func (c *Client) lookUpInfo(
 	ctx context.Context, t target, request *protocol.LookupRequest, onProvisional func(message []byte),
 ) (ObjectInfo, lookupResult, error) {
 	response, err := c.lookUpInSession(ctx, t, request, onProvisional)
+	if err == nil {
+		err = checkSelectedVersion(request, response.Object)
+	}
 	if err != nil {
 		return ObjectInfo{}, lookupResult{}, err
 	}
@@ -56,7 +61,8 @@ func (c *Client) StatWithOptions(ctx context.Context, bucket, key string, option
 	ctx, traced := c.startOperation(ctx, "stat", bucket, key)
 	defer func() { c.endOperation(traced, err) }()
 	err = c.useKey(ctx, "stat", bucket, key, func(t target) error {
-		info, _, err = c.lookUpInfo(ctx, t, &protocol.LookupRequest{IncludeParts: options.IncludeParts}, nil)
+		request := &protocol.LookupRequest{IncludeParts: options.IncludeParts, VersionId: uint64(options.VersionID)}
+		info, _, err = c.lookUpInfo(ctx, t, request, nil)
 		return err
 	})
 	return info, err
@@ -96,16 +102,28 @@ func (c *Client) waitForVersion(ctx context.Context, t target, afterVersion uint
 
 // SetTags replaces the tags of a key's current version, which keeps its version number.
 func (c *Client) SetTags(ctx context.Context, bucket, key string, tags map[string]string) error {
+	return c.SetVersionTags(ctx, bucket, key, 0, tags)
+}
+
+// SetVersionTags is SetTags for the version that versionID selects, as in GetOptions.
+func (c *Client) SetVersionTags(
+	ctx context.Context, bucket, key string, versionID VersionID, tags map[string]string,
+) error {
 	return c.useKey(ctx, "set tags of", bucket, key, func(t target) error {
 		_, encodedTags, err := encodeMetadata(nil, nil, tags)
 		if err != nil {
 			return err
 		}
-		response, err := c.lookUpKey(ctx, t, &protocol.LookupRequest{}, nil)
+		request := &protocol.LookupRequest{VersionId: uint64(versionID)}
+		response, err := c.lookUpKey(ctx, t, request, nil)
+		if err == nil {
+			err = checkSelectedVersion(request, response.Object)
+		}
 		if err != nil {
 			return err
 		}
 		change := &protocol.SetTags{Version: response.Object.GetVersion(), Tags: encodedTags, TagsRevision: response.TagsRevision}
+		change.VersionId = request.VersionId
 		_, err = c.proposeCommand(ctx, t, &protocol.Command{Operation: &protocol.Command_SetTags{SetTags: change}}, ErrOutcomeUnknown)
 		// A write that came after the lookup also replaced the tags, so this change counts as applied just before it.
 		if errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrNotFound) {

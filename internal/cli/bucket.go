@@ -2,13 +2,24 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/xhit/go-str2duration/v2"
 
 	"github.com/curlew-genomics/cpstore/client"
 )
 
+var versioningNames = []string{
+	client.VersioningDisabled: "disabled", client.VersioningEnabled: "enabled", client.VersioningSuspended: "suspended",
+}
+
 const (
+	retainFlag      = "retain"
+	versioningFlag  = "versioning"
 	rangeGuardFlag  = "range-guard"
 	rangeGuardUsage = "refuse an S3 range request if the key was overwritten since its reader opened it; " +
 		"--range-guard=false serves it"
@@ -28,12 +39,14 @@ func (a *application) newBucketCommand() *cobra.Command {
 			}
 			result := map[string]any{
 				"name": arguments[0], "write_once": options.IsWriteOnce, "range_guard": hasRangeGuard,
+				"retain_seconds": options.Retention.Seconds(),
 			}
 			return a.printResult(result, "created bucket %s", arguments[0])
 		}),
 	}
 	create.Flags().BoolVar(&options.IsWriteOnce, "write-once", false, "never let a key hold a second content, even after a delete")
 	create.Flags().BoolVar(&hasRangeGuard, rangeGuardFlag, true, rangeGuardUsage)
+	addRetainFlag(create, func(retention time.Duration) { options.Retention = retention })
 	list := &cobra.Command{
 		Use:   "list",
 		Short: "List the buckets",
@@ -55,23 +68,62 @@ func (a *application) newBucketCommand() *cobra.Command {
 	return newParentCommand("bucket", "Create, list, update and delete buckets", create, list, update, remove)
 }
 
+func addRetainFlag(command *cobra.Command, set func(time.Duration)) {
+	usage := "keep replaced and deleted versions for `DURATION`, such as 30d or 12h; 0 ends the retention"
+	command.Flags().Func(retainFlag, usage, func(text string) error {
+		retention, err := str2duration.ParseDuration(text)
+		if (err != nil) || (retention < 0) {
+			return errors.New("expected a duration such as 30d, 12h or 0")
+		}
+		set(retention)
+		return nil
+	})
+}
+
+func formatRetention(retention time.Duration) string {
+	const day = 24 * time.Hour
+	if retention%day == 0 {
+		return fmt.Sprintf("%dd", retention/day)
+	}
+	return retention.String()
+}
+
 func (a *application) newBucketUpdateCommand() *cobra.Command {
 	var hasRangeGuard bool
+	update := client.BucketUpdate{MayShortenRetention: true}
 	command := &cobra.Command{
-		Use:   "update NAME --range-guard=true|false",
+		Use:   "update NAME",
 		Short: "Change a bucket's settings",
-		Args:  cobra.ExactArgs(1),
-		RunE: a.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
-			err := store.UpdateBucket(ctx, arguments[0], client.BucketUpdate{IsRangeGuardDisabled: new(!hasRangeGuard)})
-			if err != nil {
-				return err
-			}
-			result := map[string]any{"name": arguments[0], "range_guard": hasRangeGuard}
-			return a.printResult(result, "updated bucket %s", arguments[0])
-		}),
+		Long: "Change a bucket's settings. A new --retain also applies to the versions that are already retained,\n" +
+			"so a shorter one deletes the older of them. That needs an administrator key.",
+		Args: cobra.ExactArgs(1),
 	}
+	command.RunE = a.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+		if command.Flags().Changed(rangeGuardFlag) {
+			update.IsRangeGuardDisabled = new(!hasRangeGuard)
+		}
+		err := store.UpdateBucket(ctx, arguments[0], update)
+		if err != nil {
+			return err
+		}
+		bucket, err := store.GetBucket(ctx, arguments[0])
+		if err != nil {
+			return err
+		}
+		return a.printBucket("updated bucket ", bucket)
+	})
 	command.Flags().BoolVar(&hasRangeGuard, rangeGuardFlag, false, rangeGuardUsage)
-	_ = command.MarkFlagRequired(rangeGuardFlag) // It fails only for an undefined flag.
+	addRetainFlag(command, func(retention time.Duration) { update.Retention = &retention })
+	usage := "without --retain, keep versions until they are deleted: `STATE` is enabled, suspended or disabled"
+	command.Flags().Func(versioningFlag, usage, func(text string) error {
+		index := slices.Index(versioningNames, text)
+		if index < 0 {
+			return errors.New("expected enabled, suspended or disabled")
+		}
+		update.Versioning = new(client.Versioning(index))
+		return nil
+	})
+	command.MarkFlagsOneRequired(rangeGuardFlag, retainFlag, versioningFlag)
 	return command
 }
 
@@ -81,20 +133,30 @@ func (a *application) listBuckets(ctx context.Context, store *client.Client, _ [
 		return err
 	}
 	for _, bucket := range buckets {
-		suffix := ""
-		if bucket.IsWriteOnce {
-			suffix = "  (write-once)"
-		}
-		if bucket.IsRangeGuardDisabled {
-			suffix += "  (no range guard)"
-		}
-		result := map[string]any{
-			"name": bucket.Name, "created_at": bucket.CreatedAt.UTC(),
-			"write_once": bucket.IsWriteOnce, "range_guard": !bucket.IsRangeGuardDisabled,
-		}
-		if err := a.printResult(result, "%s  %s%s", formatTime(bucket.CreatedAt), bucket.Name, suffix); err != nil {
+		if err := a.printBucket(formatTime(bucket.CreatedAt)+"  ", bucket); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (a *application) printBucket(linePrefix string, bucket client.BucketInfo) error {
+	suffix := ""
+	if bucket.IsWriteOnce {
+		suffix = "  (write-once)"
+	}
+	if bucket.IsRangeGuardDisabled {
+		suffix += "  (no range guard)"
+	}
+	if bucket.Retention > 0 {
+		suffix += "  (retains versions for " + formatRetention(bucket.Retention) + ")"
+	} else if bucket.Versioning != client.VersioningDisabled {
+		suffix += "  (versioning " + versioningNames[bucket.Versioning] + ")"
+	}
+	result := map[string]any{
+		"name": bucket.Name, "created_at": bucket.CreatedAt.UTC(),
+		"write_once": bucket.IsWriteOnce, "range_guard": !bucket.IsRangeGuardDisabled,
+		"retain_seconds": bucket.Retention.Seconds(), "versioning": versioningNames[bucket.Versioning],
+	}
+	return a.printResult(result, "%s%s%s", linePrefix, bucket.Name, suffix)
 }

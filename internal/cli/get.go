@@ -35,6 +35,7 @@ func (a *application) newGetCommand() *cobra.Command {
 		options.Range, err = parseRange(text)
 		return err
 	})
+	addVersionIDFlag(command, &options.VersionID, "read the current or retained version with this `ID`")
 	a.tracing.addFlag(command)
 	return command
 }

@@ -18,6 +18,7 @@ type objectResult struct {
 	Bucket       string            `json:"bucket"`
 	Key          string            `json:"key"`
 	Version      uint64            `json:"version"`
+	VersionID    client.VersionID  `json:"version_id,omitzero"`
 	Size         int64             `json:"size"`
 	IsPrefix     bool              `json:"is_prefix,omitzero"`
 	Checksum     client.Checksum   `json:"checksum,omitzero"`
@@ -38,6 +39,7 @@ func newObjectResult(info client.ObjectInfo) objectResult {
 	return objectResult{
 		Bucket: info.Bucket, Key: info.Key, Version: info.Version, Size: info.Size, Checksum: info.Checksum,
 		ModifiedAt: info.ModifiedAt.UTC(), WriteID: info.WriteID, UserMetadata: info.UserMetadata,
+		VersionID: omitNullVersionID(info.VersionID),
 	}
 }
 
@@ -64,22 +66,25 @@ func (a *application) printOutcome(bucket, key string, outcome client.Outcome) e
 func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339) }
 
 func (a *application) newStatCommand() *cobra.Command {
-	return &cobra.Command{
+	var options client.StatOptions
+	command := &cobra.Command{
 		Use:   "stat BUCKET/KEY",
 		Short: "Show an object's version, size and metadata",
 		Args:  cobra.ExactArgs(1),
 		RunE: a.runOnObject(0, func(ctx context.Context, store *client.Client, bucket, key string, _ []string) error {
-			info, err := store.Stat(ctx, bucket, key)
+			info, err := store.StatWithOptions(ctx, bucket, key, options)
 			if err != nil {
 				return err
 			}
 			return a.printObject(info)
 		}),
 	}
+	addVersionIDFlag(command, &options.VersionID, "show the current or retained version with this `ID`")
+	return command
 }
 
 func (a *application) newListCommand() *cobra.Command {
-	var isRecursive bool
+	var isRecursive, listsVersions bool
 	command := &cobra.Command{
 		Use:   "ls BUCKET[/PREFIX]",
 		Short: "List keys in byte order",
@@ -92,17 +97,18 @@ func (a *application) newListCommand() *cobra.Command {
 			}
 			output := bufio.NewWriter(a.stdout)
 			a.stdout = output
-			for entry, err := range store.List(ctx, bucket, options) {
-				if err == nil {
-					err = a.printListEntry(entry)
-				}
-				if err != nil {
-					return errors.Join(err, output.Flush())
-				}
+			var err error
+			if listsVersions {
+				entries := store.ListVersions(ctx, bucket, client.ListVersionsOptions{ListOptions: options})
+				err = printEntries(entries, a.printVersionEntry)
+			} else {
+				err = printEntries(store.List(ctx, bucket, options), a.printListEntry)
 			}
-			return output.Flush()
+			return errors.Join(err, output.Flush())
 		}),
 	}
+	command.Flags().BoolVar(&listsVersions, "versions", false,
+		"list retained versions and delete markers too, newest first, with their version IDs")
 	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "list every key instead of grouping at the next /")
 	return command
 }

@@ -14,6 +14,7 @@ import (
 func (a *application) newRemoveCommand() *cobra.Command {
 	var options client.DeleteOptions
 	var isRecursive bool
+	var versionID client.VersionID
 	command := &cobra.Command{
 		Use:   "rm BUCKET/KEY | BUCKET/PREFIX --recursive",
 		Short: "Delete an object, or a run or other prefix",
@@ -23,6 +24,9 @@ func (a *application) newRemoveCommand() *cobra.Command {
 		RunE: a.runOnObject(0, func(ctx context.Context, store *client.Client, bucket, key string, _ []string) error {
 			if isRecursive {
 				return a.removePrefix(ctx, store, bucket, key)
+			}
+			if versionID != 0 {
+				return a.removeVersion(ctx, store, bucket, key, versionID, options)
 			}
 			outcome, err := store.Delete(ctx, bucket, key, options)
 			if err == nil && outcome.PreviousVersion == 0 {
@@ -36,9 +40,23 @@ func (a *application) newRemoveCommand() *cobra.Command {
 	}
 	addWriteFlags(command, &options.Identity, &options.Condition)
 	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "delete every object below PREFIX/")
+	addVersionIDFlag(command, &versionID, "delete the version or delete marker with this `ID` permanently")
+	command.MarkFlagsMutuallyExclusive("recursive", versionIDFlag)
 	command.MarkFlagsMutuallyExclusive("recursive", "if-version")
 	command.MarkFlagsMutuallyExclusive("recursive", "write-id")
 	return command
+}
+
+func (a *application) removeVersion(
+	ctx context.Context, store *client.Client, bucket, key string, id client.VersionID, options client.DeleteOptions,
+) error {
+	outcome, err := store.DeleteVersion(ctx, bucket, key, id, client.DeleteVersionOptions{
+		Identity: options.Identity, Condition: options.Condition, BypassesRetention: true,
+	})
+	if err != nil {
+		return err
+	}
+	return a.printOutcome(bucket, key, outcome)
 }
 
 func (a *application) removePrefix(ctx context.Context, store *client.Client, bucket, prefix string) error {

@@ -93,7 +93,7 @@ func (a *application) newRootCommand() *cobra.Command {
 	}
 	addGroup("Objects", a.newPutCommand(), a.newGetCommand(), a.newStatCommand(), a.newListCommand(), a.newRemoveCommand(),
 		a.newWaitCommand(), a.newWatchCommand(), a.newResolveCommand(), a.newWriteIDCommand(), a.newBucketCommand(),
-		a.newPresignCommand())
+		a.newUndeleteCommand(), a.newUsageCommand(), a.newPresignCommand())
 	addGroup("Runs", a.newPublishCommand(), a.newDownloadCommand(), a.newVerifyCommand())
 	addGroup("Administration", a.newStatusCommand(), a.newFsckCommand(), a.newLocateCommand(), a.newKeyCommand(),
 		a.newDrainCommand(), a.newMaintenanceCommand(), a.newRebalanceCommand(), a.newSettingsCommand())

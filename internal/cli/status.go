@@ -238,6 +238,9 @@ func (a *application) newFsckCommand() *cobra.Command {
 			if result.IndexMismatchCount > 0 {
 				fmt.Fprintf(&details, "inconsistent: %d entries of the index by disk\n", result.IndexMismatchCount)
 			}
+			if result.RetainedObjectCount > 0 {
+				fmt.Fprintf(&details, "retained: %d versions, checked like the objects\n", result.RetainedObjectCount)
+			}
 			err = a.printResult(result, "%s%d objects, %d degraded stripes, %d unreadable objects, %d orphan fragments",
 				&details, result.ObjectCount, result.DegradedStripeCount, result.UnreadableObjectCount, result.OrphanFragmentCount)
 			if err == nil && result.UnreadableObjectCount > 0 {

@@ -28,6 +28,8 @@ func openAuditLog(options Options) (*auditlog.Log, error) {
 // selectAuditAction classifies a committed write. action is empty if the write changed no existing version.
 func selectAuditAction(command *protocol.Command, outcome *protocol.Outcome) (_ auditlog.Stream, action string) {
 	switch {
+	case outcome.IsVersionMissing:
+		return "", ""
 	case command.GetUndelete() != nil:
 		return auditlog.Deletes, "undelete"
 	case command.GetDeleteVersion() != nil:

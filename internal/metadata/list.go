@@ -10,6 +10,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -47,7 +48,36 @@ func (s *Server) beginListing(
 	return s.confirmShards(ctx, slices.Compact(shardIDs))
 }
 
-func (s *Server) handleListObjects(ctx context.Context, call *rpc.Call, request *protocol.ListObjectsRequest) (rpc.Message, error) {
+// iteratorOpener returns one shard's iterator for a listing.
+type iteratorOpener func(*shard.Shard, clustermap.Scope) (*scopedIterator, error)
+
+func (s *Server) handleListObjects(
+	ctx context.Context, call *rpc.Call, request *protocol.ListObjectsRequest,
+) (rpc.Message, error) {
+	openIterator := func(machine *shard.Shard, scope clustermap.Scope) (*scopedIterator, error) {
+		return s.newScopedIterator(machine, request.BucketId, request.Prefix, scope)
+	}
+	return s.serveListing(ctx, call, request, openIterator)
+}
+
+func (s *Server) handleListVersions(
+	ctx context.Context, call *rpc.Call, request *protocol.ListObjectsRequest,
+) (rpc.Message, error) {
+	openIterator := func(machine *shard.Shard, scope clustermap.Scope) (*scopedIterator, error) {
+		iterator, err := machine.NewVersionIterator(s.host.DB(), request)
+		if err != nil {
+			return nil, err
+		}
+		return restrictIterator(iterator, request.Prefix, scope), nil
+	}
+	// Read sessions follow only current versions.
+	request.ReaderId = 0
+	return s.serveListing(ctx, call, request, openIterator)
+}
+
+func (s *Server) serveListing(
+	ctx context.Context, call *rpc.Call, request *protocol.ListObjectsRequest, openIterator iteratorOpener,
+) (rpc.Message, error) {
 	scope, err := s.authorizeListing(call, request, clustermap.Read)
 	if err != nil {
 		return nil, err
@@ -59,7 +89,7 @@ func (s *Server) handleListObjects(ctx context.Context, call *rpc.Call, request 
 	}
 	response := &protocol.ListObjectsResponse{Redirects: redirects}
 	err = s.listings.RunRequest(ctx, call, func(slot *admission.Slot) error {
-		return s.listObjects(reads, scope, request, response, func() error { return slot.YieldIfDue(ctx) })
+		return listObjects(reads, scope, openIterator, request, response, func() error { return slot.YieldIfDue(ctx) })
 	})
 	err = checkResults(reads, err)
 	if err == nil && request.ReaderId != 0 {
@@ -69,14 +99,14 @@ func (s *Server) handleListObjects(ctx context.Context, call *rpc.Call, request 
 }
 
 // listObjects fills response. It calls yield between entries, and stops if that fails.
-func (s *Server) listObjects(
-	reads []shardRead, scope clustermap.Scope, request *protocol.ListObjectsRequest,
+func listObjects(
+	reads []shardRead, scope clustermap.Scope, openIterator iteratorOpener, request *protocol.ListObjectsRequest,
 	response *protocol.ListObjectsResponse, yield func() error,
 ) (err error) {
 	var iterators []*scopedIterator
 	for _, read := range reads {
 		var iterator *scopedIterator
-		iterator, err = s.newScopedIterator(read.machine, request.BucketId, request.Prefix, scope)
+		iterator, err = openIterator(read.machine, scope)
 		if err != nil {
 			break
 		}
@@ -100,18 +130,20 @@ func mergeObjects(
 		return !iterator.SeekGE(request.Start)
 	}))
 	heap.Init(&merged)
+	delimiter := []byte(request.Delimiter)
 	limit, size := int(min(request.Limit, protocol.MaxListEntries)), 0
 	for len(merged) > 0 && len(entries) < limit && size < maxListResponseBytes {
-		entry := &protocol.ListEntry{Key: string(merged[0].Key())}
-		if index := strings.Index(entry.Key[len(request.Prefix):], request.Delimiter); index >= 0 && request.Delimiter != "" {
-			entry.Key = entry.Key[:len(request.Prefix)+index+len(request.Delimiter)]
+		var entry *protocol.ListEntry
+		key := merged[0].Key()
+		if index := bytes.Index(key[len(request.Prefix):], delimiter); (index >= 0) && (len(delimiter) > 0) {
+			entry = &protocol.ListEntry{Key: string(key[:len(request.Prefix)+index+len(delimiter)])}
 			// No UTF-8 key contains 0xff, so this bound is above every key under the prefix.
 			end := append([]byte(entry.Key), 0xff)
 			for len(merged) > 0 && bytes.Compare(merged[0].Key(), end) < 0 {
 				merged.reorderFirst(merged[0].SeekGE(end))
 			}
 		} else {
-			entry.Object = merged[0].Object()
+			entry = merged[0].Entry()
 			merged.reorderFirst(merged[0].Next())
 		}
 		entries = append(entries, entry)

@@ -60,6 +60,9 @@ func (s *Server) registerMetrics() {
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: prefix + "listing_skipped_rows_total", Help: "Deleted rows that listings stepped over, in long runs.",
 	}, func() float64 { return float64(s.tombstones.GetSkippedRowCount()) })
+	if registerer != nil {
+		registerer.MustRegister(newUsageCollector(s))
+	}
 	addShardGauge := func(name, help string, getValue func(*shard.Stats) uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() (sum float64) {
 			for _, state := range s.shards {

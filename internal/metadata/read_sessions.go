@@ -106,7 +106,8 @@ func (r *readSessions) isGuarded(bucketID protocol.BucketID) bool {
 // checkLookup records a lookup that found object, or refuses it.
 func (r *readSessions) checkLookup(request *protocol.LookupRequest, object *protocol.Object) error {
 	rule, isKnown := rulesByStep[request.ReadStep]
-	if !isKnown || !r.isGuarded(request.BucketId) {
+	// A read of a named version cannot mix versions.
+	if !isKnown || (request.VersionId != 0) || !r.isGuarded(request.BucketId) {
 		return nil
 	}
 	session := r.newSession(request.ReaderId, objectName{request.BucketId, request.Key}, object)

@@ -237,9 +237,10 @@ func (s *Server) registerHandlers() {
 	rpc.HandleAsync(server, protocol.Method_COPY_READ_SESSIONS, rpc.AccessNode, s.readSessions.handleCopy)
 	rpc.Handle(server, protocol.Method_RAFT_SNAPSHOT, rpc.AccessNode, trackHandler(s, s.handleRaftSnapshot))
 	rpc.Handle(server, protocol.Method_LIST_OBJECTS, rpc.AccessKey, trackHandler(s, s.handleListObjects))
+	rpc.Handle(server, protocol.Method_LIST_VERSIONS, rpc.AccessKey, trackHandler(s, s.handleListVersions))
 	rpc.Handle(server, protocol.Method_WATCH_OBJECTS, rpc.AccessKey, trackHandler(s, s.handleWatchObjects))
 	rpc.Handle(server, protocol.Method_LIST_UPLOADS, rpc.AccessKey, trackHandler(s, s.handleListUploads))
-	rpc.Handle(server, protocol.Method_GET_BUCKET_USAGE, rpc.AccessAdmin, trackHandler(s, s.handleGetBucketUsage))
+	rpc.Handle(server, protocol.Method_GET_BUCKET_USAGE, rpc.AccessKey, trackHandler(s, s.handleGetBucketUsage))
 	rpc.Handle(server, protocol.Method_LIST_PARTS, rpc.AccessKey, trackHandler(s, s.handleListParts))
 	rpc.Handle(server, protocol.Method_GET_OUTCOME, rpc.AccessKey, trackHandler(s, s.handleGetOutcome))
 	rpc.Handle(server, protocol.Method_GET_VERDICTS, rpc.AccessNode, trackHandler(s, s.handleGetVerdicts))
@@ -249,16 +250,24 @@ func newStoppingError() error {
 	return protocol.Errorf(protocol.Code_UNAVAILABLE, "the metadata server is stopping")
 }
 
+// beginQuery keeps the database open until the caller calls workers.Done, unless the server is stopping.
+func (s *Server) beginQuery() (isAdmitted bool) {
+	s.queryMutex.Lock()
+	defer s.queryMutex.Unlock()
+	if s.ctx.Err() != nil {
+		return false
+	}
+	s.workers.Add(1)
+	return true
+}
+
 // trackHandler keeps the database open while handle runs, and ends its context when the server stops.
 func trackHandler[Request any](s *Server, handle func(context.Context, *rpc.Call, *Request) (rpc.Message, error)) func(context.Context, *rpc.Call, *Request) (rpc.Message, error) {
 	return func(ctx context.Context, call *rpc.Call, request *Request) (rpc.Message, error) {
-		s.queryMutex.Lock()
-		if s.ctx.Err() != nil {
-			s.queryMutex.Unlock()
+		isAdmitted := s.beginQuery()
+		if !isAdmitted {
 			return nil, newStoppingError()
 		}
-		s.workers.Add(1)
-		s.queryMutex.Unlock()
 		defer s.workers.Done()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

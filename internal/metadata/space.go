@@ -36,9 +36,9 @@ func (s *Server) mayUseReserve(request *protocol.ProposeRequest) bool {
 	command := request.Command
 	switch command.Operation.(type) {
 	case *protocol.Command_Commit, *protocol.Command_CreateUpload, *protocol.Command_AttachAttempt,
-		*protocol.Command_FinishPart, *protocol.Command_SetTags:
+		*protocol.Command_FinishPart, *protocol.Command_SetTags, *protocol.Command_Undelete:
 		return false
-	case *protocol.Command_Delete, *protocol.Command_ResolveWrite:
+	case *protocol.Command_Delete, *protocol.Command_DeleteVersion, *protocol.Command_ResolveWrite:
 		return !s.host.GetSpace().IsSlackLow || !s.addsOnlyOutcome(s.shards[request.ShardId], command)
 	}
 	return true
@@ -51,17 +51,22 @@ func (s *Server) addsOnlyOutcome(state *shardState, command *protocol.Command) b
 		return false
 	}
 	machine := state.machine.Load()
-	write := cmp.Or(command.GetDelete().GetWrite(), command.GetResolveWrite().GetWrite())
+	write := cmp.Or(command.GetWrite(), command.GetResolveWrite().GetWrite())
 	outcomeRequest := &protocol.GetOutcomeRequest{BucketId: command.BucketId, Key: command.Key, Write: write}
 	outcome, err := machine.GetOutcome(s.host.DB(), outcomeRequest)
 	if (err != nil) || (outcome.Kind != protocol.OutcomeKind_OUTCOME_KIND_UNRECORDED) {
 		return false
 	}
-	if command.GetDelete() == nil {
+	policy := s.options.Router.View().Bucket(command.BucketId).GetRetentionPolicy()
+	permanent := command.GetDeleteVersion()
+	mayFreeRow := ((command.GetDelete() != nil) && !policy.RetainsVersions()) ||
+		((permanent != nil) && (permanent.BypassesRetention || (policy.GetRetentionMs() == 0)))
+	if !mayFreeRow {
 		return true
 	}
-	current, err := machine.Lookup(s.host.DB(), &protocol.LookupRequest{BucketId: command.BucketId, Key: command.Key})
-	return (err != nil) || !command.GetDelete().Condition.IsMet(current.Object)
+	lookup := &protocol.LookupRequest{BucketId: command.BucketId, Key: command.Key, VersionId: permanent.GetVersionId()}
+	selected, err := machine.Lookup(s.host.DB(), lookup)
+	return (err != nil) || !cmp.Or(command.GetDelete().GetCondition(), permanent.GetCondition()).IsMet(selected.Object)
 }
 
 // waitForSpace delays the retry of a write that found no space. A server that is opening or closing does not retry.

@@ -4,17 +4,25 @@ import (
 	"context"
 	"slices"
 
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 func (s *Server) handleGetBucketUsage(
-	ctx context.Context, _ *rpc.Call, request *protocol.GetBucketUsageRequest,
+	ctx context.Context, call *rpc.Call, request *protocol.GetBucketUsageRequest,
 ) (rpc.Message, error) {
 	bucketCount := len(request.BucketIds)
 	if bucketCount > protocol.MaxListEntries {
 		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 			"bucket_ids has %d elements, the limit is %d", bucketCount, protocol.MaxListEntries)
+	}
+	view := s.options.Router.View()
+	for _, bucketID := range request.BucketIds {
+		_, err := s.authorizeBucket(view, call.KeyID(), bucketID, clustermap.Read, clustermap.RequireAllKeys(""))
+		if err != nil {
+			return nil, err
+		}
 	}
 	slices.Sort(request.ShardIds)
 	reads, redirects, err := s.confirmShards(ctx, slices.Compact(request.ShardIds))

@@ -76,7 +76,7 @@ func (s *watchScan) scanShard(ctx context.Context, machine *shard.Shard, positio
 		}
 		s.rowCount++
 		if bytes.HasSuffix(iterator.Key(), suffix) {
-			object := iterator.Object()
+			object := iterator.Entry().Object
 			if (object.Version >= firstVersion) && (object.Version < position.ScanEndIndex) {
 				s.addEvent(string(iterator.Key()), encodeWatchedObject(object))
 			}

@@ -1135,9 +1135,11 @@ type UpdateBucketRequest struct {
 	RetentionMs *uint64            `protobuf:"varint,25,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
 	Versioning  *Versioning        `protobuf:"varint,26,opt,name=versioning,proto3,enum=cpstore.Versioning,oneof" json:"versioning,omitempty"`
 	// For the audit log. The gateway has checked the grant.
-	Caller        *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Caller *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
+	// Required to lower retention_ms. The server ignores it unless the caller is an administrator or a node.
+	MayShortenRetention bool `protobuf:"varint,27,opt,name=may_shorten_retention,json=mayShortenRetention,proto3" json:"may_shorten_retention,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *UpdateBucketRequest) Reset() {
@@ -1217,6 +1219,13 @@ func (x *UpdateBucketRequest) GetCaller() *Caller {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *UpdateBucketRequest) GetMayShortenRetention() bool {
+	if x != nil {
+		return x.MayShortenRetention
+	}
+	return false
 }
 
 type DeleteBucketRequest struct {
@@ -2522,7 +2531,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"versioning\x18\x1a \x01(\x0e2\x13.cpstore.VersioningR\n" +
 	"versioning\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\x86\x03\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\xba\x03\n" +
 	"\x13UpdateBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
@@ -2533,7 +2542,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"versioning\x18\x1a \x01(\x0e2\x13.cpstore.VersioningH\x02R\n" +
 	"versioning\x88\x01\x01\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06callerB\x1a\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x122\n" +
+	"\x15may_shorten_retention\x18\x1b \x01(\bR\x13mayShortenRetentionB\x1a\n" +
 	"\x18_is_range_guard_disabledB\x0f\n" +
 	"\r_retention_msB\r\n" +
 	"\v_versioning\"|\n" +

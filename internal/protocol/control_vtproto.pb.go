@@ -382,6 +382,7 @@ func (m *UpdateBucketRequest) CloneVT() *UpdateBucketRequest {
 	r.KnownEpoch = m.KnownEpoch
 	r.Cors = m.Cors.CloneVT()
 	r.Caller = m.Caller.CloneVT()
+	r.MayShortenRetention = m.MayShortenRetention
 	if rhs := m.IsRangeGuardDisabled; rhs != nil {
 		tmpVal := *rhs
 		r.IsRangeGuardDisabled = &tmpVal
@@ -1359,6 +1360,9 @@ func (this *UpdateBucketRequest) EqualVT(that *UpdateBucketRequest) bool {
 		return false
 	}
 	if p, q := this.Versioning, that.Versioning; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.MayShortenRetention != that.MayShortenRetention {
 		return false
 	}
 	if !this.Caller.EqualVT(that.Caller) {
@@ -3001,6 +3005,18 @@ func (m *UpdateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.MayShortenRetention {
+		i--
+		if m.MayShortenRetention {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Versioning != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Versioning))
 		i--
@@ -4550,6 +4566,9 @@ func (m *UpdateBucketRequest) SizeVT() (n int) {
 	}
 	if m.Versioning != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Versioning))
+	}
+	if m.MayShortenRetention {
+		n += 3
 	}
 	if m.Caller != nil {
 		l = m.Caller.SizeVT()
@@ -7900,6 +7919,26 @@ func (m *UpdateBucketRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Versioning = &v
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayShortenRetention", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayShortenRetention = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)

@@ -94,8 +94,10 @@ type CheckShardResponse struct {
 	Cursor []byte `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Entries that the index by disk lacks, or has in excess of the attempts.
 	IndexMismatchCount uint64 `protobuf:"varint,40,opt,name=index_mismatch_count,json=indexMismatchCount,proto3" json:"index_mismatch_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// unreadable_object_count includes these versions, and object_count does not.
+	RetainedObjectCount uint64 `protobuf:"varint,25,opt,name=retained_object_count,json=retainedObjectCount,proto3" json:"retained_object_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CheckShardResponse) Reset() {
@@ -166,6 +168,13 @@ func (x *CheckShardResponse) GetCursor() []byte {
 func (x *CheckShardResponse) GetIndexMismatchCount() uint64 {
 	if x != nil {
 		return x.IndexMismatchCount
+	}
+	return 0
+}
+
+func (x *CheckShardResponse) GetRetainedObjectCount() uint64 {
+	if x != nil {
+		return x.RetainedObjectCount
 	}
 	return 0
 }
@@ -313,14 +322,15 @@ const file_repair_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x1f\n" +
 	"\vverify_data\x18\x03 \x01(\bR\n" +
-	"verifyData\"\x9c\x02\n" +
+	"verifyData\"\xd0\x02\n" +
 	"\x12CheckShardResponse\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x122\n" +
 	"\x15degraded_stripe_count\x18\x02 \x01(\x04R\x13degradedStripeCount\x126\n" +
 	"\x17unreadable_object_count\x18\x03 \x01(\x04R\x15unreadableObjectCount\x12-\n" +
 	"\x12unreadable_objects\x18\x04 \x03(\tR\x11unreadableObjects\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x120\n" +
-	"\x14index_mismatch_count\x18( \x01(\x04R\x12indexMismatchCount\"\x8c\x05\n" +
+	"\x14index_mismatch_count\x18( \x01(\x04R\x12indexMismatchCount\x122\n" +
+	"\x15retained_object_count\x18\x19 \x01(\x04R\x13retainedObjectCount\"\x8c\x05\n" +
 	"\fRepairReport\x122\n" +
 	"\x15degraded_stripe_count\x18\x01 \x01(\x04R\x13degradedStripeCount\x126\n" +
 	"\x17unreadable_stripe_count\x18\x02 \x01(\x04R\x15unreadableStripeCount\x126\n" +

@@ -52,6 +52,7 @@ func (m *CheckShardResponse) CloneVT() *CheckShardResponse {
 	r.DegradedStripeCount = m.DegradedStripeCount
 	r.UnreadableObjectCount = m.UnreadableObjectCount
 	r.IndexMismatchCount = m.IndexMismatchCount
+	r.RetainedObjectCount = m.RetainedObjectCount
 	if rhs := m.UnreadableObjects; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -160,6 +161,9 @@ func (this *CheckShardResponse) EqualVT(that *CheckShardResponse) bool {
 		}
 	}
 	if string(this.Cursor) != string(that.Cursor) {
+		return false
+	}
+	if this.RetainedObjectCount != that.RetainedObjectCount {
 		return false
 	}
 	if this.IndexMismatchCount != that.IndexMismatchCount {
@@ -330,6 +334,13 @@ func (m *CheckShardResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.RetainedObjectCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedObjectCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.Cursor) > 0 {
 		i -= len(m.Cursor)
@@ -533,6 +544,9 @@ func (m *CheckShardResponse) SizeVT() (n int) {
 	l = len(m.Cursor)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RetainedObjectCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetainedObjectCount))
 	}
 	if m.IndexMismatchCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IndexMismatchCount))
@@ -869,6 +883,25 @@ func (m *CheckShardResponse) UnmarshalVT(dAtA []byte) error {
 				m.Cursor = []byte{}
 			}
 			iNdEx = postIndex
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedObjectCount", wireType)
+			}
+			m.RetainedObjectCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedObjectCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IndexMismatchCount", wireType)

@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"math"
+	"strconv"
 )
 
 const (
@@ -15,6 +16,14 @@ const (
 
 // ResolveVersionID returns the ID that selects the version, which is never 0.
 func (o *Object) ResolveVersionID() uint64 { return cmp.Or(o.GetVersionId(), NullVersionID) }
+
+// FormatVersionID returns a decimal number or "null".
+func FormatVersionID(versionID uint64) string {
+	if versionID == NullVersionID {
+		return "null"
+	}
+	return strconv.FormatUint(versionID, 10)
+}
 
 // GetEffectiveVersioning takes retention_ms into account. p may be nil.
 func (p *RetentionPolicy) GetEffectiveVersioning() Versioning {

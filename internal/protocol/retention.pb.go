@@ -205,7 +205,8 @@ type DeleteVersion struct {
 	// Evaluated on the selected version. A delete marker counts as absent.
 	Condition *Condition `protobuf:"bytes,2,opt,name=condition,proto3" json:"condition,omitempty"`
 	VersionId uint64     `protobuf:"varint,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	// Required to delete a version while retention_ms is positive. Only administrators and nodes may set it.
+	// Required to delete a version while retention_ms is positive. The leader
+	// clears it unless the caller is an administrator or a node.
 	BypassesRetention bool `protobuf:"varint,4,opt,name=bypasses_retention,json=bypassesRetention,proto3" json:"bypasses_retention,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -50,7 +50,7 @@ const (
 	Method_COMPARE_DIGESTS  Method = 34
 	Method_WATCH_OBJECTS    Method = 37
 	Method_GET_BUCKET_USAGE Method = 96
-	Method_LIST_VERSIONS    Method = 110 // Takes ListObjectsRequest; returns ListObjectsResponse.
+	Method_LIST_VERSIONS    Method = 125 // Takes ListObjectsRequest; returns ListObjectsResponse.
 	// Every metadata server.
 	Method_WATCH_MAP          Method = 40 // Returns ClusterMap.
 	Method_RAFT_MESSAGES      Method = 41 // One-way; the payload is a multiraft batch.
@@ -110,7 +110,7 @@ var (
 		34:  "COMPARE_DIGESTS",
 		37:  "WATCH_OBJECTS",
 		96:  "GET_BUCKET_USAGE",
-		110: "LIST_VERSIONS",
+		125: "LIST_VERSIONS",
 		40:  "WATCH_MAP",
 		41:  "RAFT_MESSAGES",
 		42:  "RAFT_SNAPSHOT",
@@ -163,7 +163,7 @@ var (
 		"COMPARE_DIGESTS":      34,
 		"WATCH_OBJECTS":        37,
 		"GET_BUCKET_USAGE":     96,
-		"LIST_VERSIONS":        110,
+		"LIST_VERSIONS":        125,
 		"WATCH_MAP":            40,
 		"RAFT_MESSAGES":        41,
 		"RAFT_SNAPSHOT":        42,
@@ -775,7 +775,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x0fCOMPARE_DIGESTS\x10\"\x12\x11\n" +
 	"\rWATCH_OBJECTS\x10%\x12\x14\n" +
 	"\x10GET_BUCKET_USAGE\x10`\x12\x11\n" +
-	"\rLIST_VERSIONS\x10n\x12\r\n" +
+	"\rLIST_VERSIONS\x10}\x12\r\n" +
 	"\tWATCH_MAP\x10(\x12\x11\n" +
 	"\rRAFT_MESSAGES\x10)\x12\x11\n" +
 	"\rRAFT_SNAPSHOT\x10*\x12\x0f\n" +

@@ -173,6 +173,7 @@ func TestAccessKeyReachesOnlyListedMethods(t *testing.T) {
 		"WRITE_FRAGMENT", "READ_FRAGMENT", "PROPOSE", "LOOKUP", "LIST_OBJECTS", "LIST_UPLOADS", "LIST_PARTS", "GET_OUTCOME",
 		"WATCH_OBJECTS", "REPORT_FRAGMENTS", "WATCH_MAP", "GET_MAP", "CREATE_BUCKET", "UPDATE_BUCKET", "DELETE_BUCKET",
 		"REPORT_ACTIVITY",
+		"LIST_VERSIONS", "GET_BUCKET_USAGE",
 	}
 	runWithAndWithoutTLS(t, func(f *fixture) {
 		pool := f.newPool(f.user, f.tlsConfig)

@@ -39,6 +39,7 @@ type CheckOptions struct {
 // CheckResult is the outcome of CheckCluster. It is not a snapshot: writes in progress count as orphans.
 type CheckResult struct {
 	ObjectCount           uint64 `json:"object_count"`
+	RetainedObjectCount   uint64 `json:"retained_object_count"`
 	DegradedStripeCount   uint64 `json:"degraded_stripe_count"`
 	UnreadableObjectCount uint64 `json:"unreadable_object_count"`
 	// UnreadableObjects holds BUCKET/KEY of up to 100 of them.
@@ -118,6 +119,7 @@ func (c *checker) checkShard(ctx context.Context, shardID protocol.ShardID) erro
 		cursor, isLast = page.Cursor, len(page.Cursor) == 0
 		c.record(isLast, func(result *CheckResult) {
 			result.ObjectCount += page.ObjectCount
+			result.RetainedObjectCount += page.RetainedObjectCount
 			result.DegradedStripeCount += page.DegradedStripeCount
 			result.IndexMismatchCount += page.IndexMismatchCount
 			result.UnreadableObjectCount += page.UnreadableObjectCount

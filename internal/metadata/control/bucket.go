@@ -158,6 +158,10 @@ func (d *draft) createBucket(request *protocol.CreateBucketRequest, nowUnixMs in
 		bucket.SealGeneration = latest.SealGeneration + 1
 		bucket.DeletionEpoch = latest.GetLastDeletionEpoch()
 	}
+	retention := &protocol.UpdateBucketRequest{RetentionMs: &request.RetentionMs, Versioning: &request.Versioning}
+	if err := d.changeRetentionPolicy(bucket, retention); err != nil {
+		return err
+	}
 	return d.addBucket(bucket)
 }
 
@@ -176,6 +180,9 @@ func (d *draft) updateBucket(request *protocol.UpdateBucketRequest) error {
 	}
 	bucket := d.Buckets[index]
 	updated := applyBucketUpdate(bucket, request)
+	if err := d.changeRetentionPolicy(updated, request); err != nil {
+		return err
+	}
 	switch {
 	case updated.EqualVT(bucket):
 		return nil

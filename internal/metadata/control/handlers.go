@@ -67,6 +67,7 @@ func handleChange[Request any, Pointer interface {
 		if err := s.authorizeChange(call.KeyID()); err != nil {
 			return nil, err
 		}
+		s.restrictRetentionChange(call, request)
 		epoch, err := s.commit(ctx, &change{
 			apply:   func(d *draft) error { return apply(d, request) },
 			audited: s.newAuditedChange(call, method, Pointer(request)),

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -21,6 +22,7 @@ const (
 const (
 	flagScansObjects = 1 << iota
 	flagHasUnreadableStripe
+	flagScansRetained
 )
 
 func (s *Service) handleCheckShard(ctx context.Context, _ *rpc.Call, request *protocol.CheckShardRequest) (rpc.Message, error) {
@@ -60,7 +62,7 @@ func (r replica) checkPage(ctx context.Context, request *protocol.CheckShardRequ
 }
 
 // checkedPage is one step of a check. The check scans every stripe, those of open
-// uploads and of leased versions too, and then the objects.
+// uploads and of leased versions too, then the current versions, and then the retained ones.
 type checkedPage struct {
 	replica
 	scope    checkScope
@@ -100,12 +102,35 @@ func (p *checkedPage) checkStripes(ctx context.Context) error {
 	return err
 }
 
-// checkObjects counts objects. It inspects their stripes again only if some stripe was unreadable, to name them.
-func (p *checkedPage) checkObjects(ctx context.Context) error {
-	objects, position, err := p.machine.ScanObjects(p.options.Host.DB(), p.position, p.size)
-	if p.response.ObjectCount = uint64(len(objects)); position != nil {
+// scanObjects reads a page of current or retained versions, and sets their count and the next cursor.
+func (p *checkedPage) scanObjects() (objects []shard.ObjectRecord, err error) {
+	var position []byte
+	if p.flags&flagScansRetained == 0 {
+		objects, position, err = p.machine.ScanObjects(p.options.Host.DB(), p.position, p.size)
+		p.response.ObjectCount = uint64(len(objects))
+		p.response.Cursor = []byte{p.flags | flagScansRetained}
+	} else {
+		objects, position, err = p.machine.ScanRetainedVersions(p.options.Host.DB(), p.position, p.size)
+		p.response.RetainedObjectCount = uint64(len(objects))
+	}
+	if position != nil {
 		p.response.Cursor = append([]byte{p.flags}, position...)
 	}
+	return objects, err
+}
+
+func (p *checkedPage) formatObjectName(object shard.ObjectRecord) string {
+	bucketName := cmp.Or(p.options.Router.View().Bucket(object.BucketID).GetName(), fmt.Sprint("#", object.BucketID))
+	name := bucketName + "/" + object.Key
+	if object.RetainedVersionID != 0 {
+		name += " (retained version ID " + protocol.FormatVersionID(object.RetainedVersionID) + ")"
+	}
+	return name
+}
+
+// checkObjects counts objects. It inspects their stripes again only if some stripe was unreadable, to name them.
+func (p *checkedPage) checkObjects(ctx context.Context) error {
+	objects, err := p.scanObjects()
 	if err != nil || p.flags&flagHasUnreadableStripe == 0 {
 		return err
 	}
@@ -120,8 +145,7 @@ func (p *checkedPage) checkObjects(ctx context.Context) error {
 	for _, object := range objects {
 		if slices.ContainsFunc(inspections[:len(object.Stripes)], isUnreadable) {
 			if p.response.UnreadableObjectCount++; len(p.response.UnreadableObjects) < maxListedObjects {
-				bucketName := cmp.Or(p.options.Router.View().Bucket(object.BucketID).GetName(), fmt.Sprint("#", object.BucketID))
-				p.response.UnreadableObjects = append(p.response.UnreadableObjects, bucketName+"/"+object.Key)
+				p.response.UnreadableObjects = append(p.response.UnreadableObjects, p.formatObjectName(object))
 			}
 		}
 		inspections = inspections[len(object.Stripes):]

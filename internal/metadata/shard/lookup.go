@@ -43,6 +43,10 @@ func (s *Shard) lookUpKey(r *reader, request *protocol.LookupRequest, isSnapshot
 		if _, err := s.checkQueriedBucket(request.BucketId); err != nil {
 			return nil, err
 		}
+		if request.VersionId != 0 {
+			return nil, protocol.Errorf(protocol.Code_NOT_FOUND,
+				"key %q has no version with ID %s", request.Key, protocol.FormatVersionID(request.VersionId))
+		}
 		return nil, newAbsentKeyError(request.Key)
 	case !isSnapshot && version.ContentId != 0 && (request.Length > 0 || request.IncludeParts):
 		return nil, nil

@@ -19,6 +19,10 @@ var modelKeys = []string{"a", "b"}
 type modelObject struct {
 	version    uint64
 	attemptIDs [][]byte
+	versionID  uint64
+	// content is the result of describeContent.
+	content     string
+	isImmutable bool
 }
 
 type modelRead struct {
@@ -48,6 +52,8 @@ type model struct {
 	reads    []*modelRead
 	objects  map[string]modelObject
 	outcomes map[string]*protocol.Outcome
+	// histories holds each key's retained versions and delete markers, newest first.
+	histories map[string][]modelRetained
 	// requiredContents holds the result of describeContent for each key that accepts no other.
 	requiredContents map[string]string
 	// attached maps a part ID and an offset to the last attempt that was attached there.
@@ -99,7 +105,7 @@ func (m *model) deliverCommand(command *protocol.Command) {
 
 func (m *model) checkOutcome(command *protocol.Command, outcome *protocol.Outcome) {
 	commit, deletion := command.GetCommit(), command.GetDelete()
-	writeID := command.Key + string(slices.Concat(commit.GetWrite().GetId(), deletion.GetWrite().GetId(), command.GetResolveWrite().GetWrite().GetId()))
+	writeID := command.Key + string(slices.Concat(command.GetWrite().GetId(), command.GetResolveWrite().GetWrite().GetId()))
 	if recorded := m.outcomes[writeID]; recorded != nil {
 		require.True(m.t, recorded.EqualVT(outcome), "outcome changed from %v to %v", recorded, outcome)
 		return
@@ -107,6 +113,14 @@ func (m *model) checkOutcome(command *protocol.Command, outcome *protocol.Outcom
 	m.outcomes[writeID] = outcome
 	condition, current := commit.GetCondition(), m.objects[command.Key].version
 	switch {
+	case command.GetUndelete() != nil:
+		isAccepted := m.applyUndelete(command.Key, command.GetUndelete().VersionId)
+		m.requireDecision(isAccepted, current, outcome)
+		return
+	case command.GetDeleteVersion() != nil:
+		isAccepted := m.applyDeleteVersion(command.Key, command.GetDeleteVersion())
+		m.requireDecision(isAccepted, current, outcome)
+		return
 	case commit == nil && deletion == nil:
 		require.Equal(m.t, kindAborted, outcome.Kind)
 		return
@@ -115,12 +129,11 @@ func (m *model) checkOutcome(command *protocol.Command, outcome *protocol.Outcom
 		return
 	}
 	isAccepted := m.applyImmutability(command)
+	m.requireDecision(isAccepted, current, outcome)
 	if !isAccepted {
-		require.Equal(m.t, kindFailed, outcome.Kind)
 		return
 	}
-	require.Equal(m.t, []any{kindCommitted, m.index, current}, []any{outcome.Kind, outcome.Version, outcome.PreviousVersion})
-	object := modelObject{version: m.index}
+	object := modelObject{version: m.index, content: describeContent(commit.GetObject())}
 	if commit.GetStripe() != nil {
 		object.attemptIDs = [][]byte{commit.Stripe.AttemptId}
 	}
@@ -129,9 +142,16 @@ func (m *model) checkOutcome(command *protocol.Command, outcome *protocol.Outcom
 			object.attemptIDs = append(object.attemptIDs, m.attached[fmt.Sprintf("%x %d", part.PartId, offset)])
 		}
 	}
-	if m.objects[command.Key] = object; deletion != nil {
-		delete(m.objects, command.Key)
+	m.recordWrite(command.Key, object, deletion != nil)
+}
+
+// requireDecision checks the outcome of a write that the last entry has decided.
+func (m *model) requireDecision(isAccepted bool, previousVersion uint64, outcome *protocol.Outcome) {
+	expected := []any{kindFailed, uint64(0), previousVersion}
+	if isAccepted {
+		expected = []any{kindCommitted, m.index, previousVersion}
 	}
+	require.Equal(m.t, expected, []any{outcome.Kind, outcome.Version, outcome.PreviousVersion})
 }
 
 // drawContent selects one of two contents of the object's size. Its checksum also depends on the part count.
@@ -141,7 +161,9 @@ func (m *model) drawContent(object *protocol.Object) {
 	object.IsImmutable = drawElement(m, "isImmutable", []bool{true, false, false})
 }
 
-func describeContent(object *protocol.Object) string { return fmt.Sprint(object.Size, object.Crc64) }
+func describeContent(object *protocol.Object) string {
+	return fmt.Sprint(object.GetSize(), object.GetCrc64())
+}
 
 // applyImmutability reports whether a write whose condition holds commits, and then updates requiredContents.
 func (m *model) applyImmutability(command *protocol.Command) (isAccepted bool) {
@@ -185,6 +207,15 @@ func (m *model) retryCommand() {
 		attach.Stripe.AttemptId = m.newAttemptID(command.Key)
 		m.sendCommand(command, attach.Stripe)
 	}
+}
+
+// startUpload creates an upload with one part.
+func (m *model) startUpload() *modelUpload {
+	upload := &modelUpload{key: m.drawKey(), id: m.newUUID()}
+	m.uploads = append(m.uploads, upload)
+	m.sendCommand(newCreateUpload(upload.key, upload.id, rapid.Bool().Draw(m.rapidT, "isMultipart")))
+	m.sendPart(upload)
+	return upload
 }
 
 func (m *model) sendPart(upload *modelUpload) {
@@ -243,7 +274,13 @@ func (m *model) advanceBucketLifecycle() {
 	}
 }
 
+// deleteAllKeys also ends the retention.
 func (m *model) deleteAllKeys() {
+	if m.bucket.GetRetentionPolicy() != nil {
+		m.setPolicy(versioningDisabled, 0)
+		m.advanceTime(2 * MaxTickElapsedMs)
+		m.expireHistories()
+	}
 	for _, key := range modelKeys {
 		m.deliverCommand(m.newDelete(key))
 	}
@@ -272,6 +309,13 @@ func (m *model) receiveDeletes(copies []fragmentCopy) {
 	}
 }
 
+func (m *model) takeLease(key string, object modelObject, copies []fragmentCopy) {
+	m.reads = slices.DeleteFunc(m.reads, func(read *modelRead) bool {
+		return read.object.version == object.version && slices.Equal(read.copies, copies)
+	})
+	m.reads = append(m.reads, &modelRead{key, object, copies, m.nowUnixMs + testLeaseMs})
+}
+
 // checkInvariants also takes a read lease on every current version.
 func (m *model) checkInvariants() {
 	for _, c := range m.staged {
@@ -289,11 +333,11 @@ func (m *model) checkInvariants() {
 		}
 		copies := m.requireObject(m.objects[key], m.lookUpRange(key, 0, wholeObject))
 		if object, exists := m.objects[key]; exists {
-			m.reads = slices.DeleteFunc(m.reads, func(read *modelRead) bool {
-				return read.object.version == object.version && slices.Equal(read.copies, copies)
-			})
-			m.reads = append(m.reads, &modelRead{key, object, copies, m.nowUnixMs + testLeaseMs})
+			m.takeLease(key, object, copies)
 		}
+	}
+	if !m.bucket.GetIsSealing() && !m.bucket.GetIsDeleted() {
+		m.checkHistories()
 	}
 	for _, read := range m.reads {
 		for _, c := range read.copies {
@@ -329,21 +373,25 @@ func (m *model) sendIndexCommand() {
 
 func (m *model) listActions() map[string]func() {
 	return map[string]func(){
-		"":           m.checkInvariants,
-		"put":        func() { put := m.newPut(m.drawKey()); m.sendCommit(put, put.GetCommit().Stripe) },
-		"delete":     func() { m.sendCommand(m.newDelete(m.drawKey())) },
-		"redeliver":  func() { m.deliverCommand(drawElement(m, "command", m.sent)) },
-		"retry":      m.retryCommand,
-		"replace":    m.sendReplacement,
-		"part":       func() { m.sendPart(drawElement(m, "upload", m.uploads)) },
-		"complete":   func() { m.sendCompletion(drawElement(m, "upload", m.uploads)) },
-		"extendRead": func() { m.extendRead(drawElement(m, "read", m.reads)) },
-		"collect":    func() { m.receiveDeletes(m.drainDeletes()) },
-		"upgrade":    func() { m.revision = protocol.LatestRevision },
-		"index":      m.sendIndexCommand,
-		"bucket":     m.advanceBucketLifecycle,
+		"":              m.checkInvariants,
+		"put":           func() { put := m.newPut(m.drawKey()); m.sendCommit(put, put.GetCommit().Stripe) },
+		"delete":        func() { m.sendCommand(m.newDelete(m.drawKey())) },
+		"redeliver":     func() { m.deliverCommand(drawElement(m, "command", m.sent)) },
+		"retry":         m.retryCommand,
+		"replace":       m.sendReplacement,
+		"part":          func() { m.sendPart(drawElement(m, "upload", m.uploads)) },
+		"complete":      func() { m.sendCompletion(drawElement(m, "upload", m.uploads)) },
+		"extendRead":    func() { m.extendRead(drawElement(m, "read", m.reads)) },
+		"collect":       func() { m.receiveDeletes(m.drainDeletes()) },
+		"upgrade":       func() { m.revision = protocol.LatestRevision },
+		"index":         m.sendIndexCommand,
+		"bucket":        m.advanceBucketLifecycle,
+		"policy":        m.changePolicy,
+		"undelete":      m.sendUndelete,
+		"deleteVersion": m.sendDeleteVersion,
 		"tick": func() {
 			m.advanceTime(drawElement(m, "duration", []uint64{testRetentionMs, testLeaseMs, 3000, 1000, 10}))
+			m.expireHistories()
 		},
 		"abortAttempt": func() {
 			attemptID := drawElement(m, "copy", m.staged).fragmentID.AttemptID()
@@ -351,11 +399,10 @@ func (m *model) listActions() map[string]func() {
 			abort.GetAbortAttempts().IsDiskFull = rapid.Bool().Draw(m.rapidT, "isDiskFull")
 			m.sendCommand(abort)
 		},
-		"createUpload": func() {
-			upload := &modelUpload{key: m.drawKey(), id: m.newUUID()}
-			m.uploads = append(m.uploads, upload)
-			m.sendCommand(newCreateUpload(upload.key, upload.id, rapid.Bool().Draw(m.rapidT, "isMultipart")))
-			m.sendPart(upload)
+		"createUpload": func() { m.startUpload() },
+		"putLarge": func() {
+			upload := m.startUpload()
+			m.sendCommit(m.newCompletion(upload.key, upload.id, upload.parts...))
 		},
 		"abortUpload": func() {
 			upload := drawElement(m, "upload", m.uploads)
@@ -373,6 +420,10 @@ func TestShardAgreesWithModel(t *testing.T) {
 			verdicts: map[fragmentCopy]protocol.Verdict{}, undeleted: map[fragmentCopy]bool{},
 		}
 		m.requiredContents = map[string]string{}
+		m.histories = map[string][]modelRetained{}
+		if (revision >= protocol.Revision2) && rapid.Bool().Draw(t, "hasPolicy") {
+			m.changePolicy()
+		}
 		m.isWriteOnce = drawElement(m, "isWriteOnce", []bool{true, false, false, false})
 		// With few slots, rows evict each other; with many, they stay cached.
 		m.cachedRowCount = rapid.SampledFrom([]int{1, 4, 1024}).Draw(t, "cachedRowCount")

@@ -128,6 +128,7 @@ func (r *replica) encodeCommand(command *protocol.Command) []byte {
 	command.Revision = r.revision
 	command.IsClockUnconfirmed = r.isClockUnconfirmed
 	command.BucketStamp = r.bucket.NewStamp()
+	command.RetentionPolicy = r.bucket.GetRetentionPolicy()
 	data, err := command.MarshalVT()
 	require.NoError(r.t, err)
 	return data

@@ -36,6 +36,7 @@ func (r *replica) markBucketDeleted() {
 	r.advanceBucketEpoch()
 	r.bucket.IsSealing = false
 	r.bucket.IsDeleted = true
+	r.bucket.RetentionPolicy = nil
 	r.bucket.DeletionEpoch = r.bucket.Epoch
 }
 

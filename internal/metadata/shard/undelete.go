@@ -115,7 +115,9 @@ func (t *transaction) deleteVersion(request *protocol.DeleteVersion, current *ro
 			t.promoteRetained(getSequence(retained.Version))
 		}
 	}
-	return t.newCommittedOutcome(current, selected)
+	outcome := t.newCommittedOutcome(current, selected)
+	outcome.IsVersionMissing = selected == nil
+	return outcome
 }
 
 // promoteRetained makes the head of an absent key's history current, if it is a version below removedSequence.

@@ -1,0 +1,152 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// ListVersionsOptions are the options of ListVersions and ListVersionsPage.
+type ListVersionsOptions struct {
+	ListOptions
+	// StartAfterSequence, if set, starts the listing within the key StartAfter, at the entries with a lower Sequence.
+	// So the last entry's Key and Sequence continue a listing.
+	StartAfterSequence uint64
+}
+
+// VersionEntry is a version, a delete marker or, with IsPrefix, a common prefix.
+// Of a marker's ObjectInfo, only Bucket, Key, Version, VersionID and ModifiedAt have a meaning.
+type VersionEntry struct {
+	ListEntry
+	IsDeleteMarker bool
+	// IsLatest is set for a current version, and for the newest delete marker of an absent key.
+	IsLatest bool
+	// Sequence orders the entries of a key. It equals VersionID, unless that is null or the version was undeleted.
+	Sequence uint64
+	// RetiredAt is when the version ceased to be current, or the marker was added. It is zero for a current version.
+	RetiredAt time.Time
+}
+
+// VersionPage is one page of a listing of versions.
+type VersionPage struct {
+	Entries     []VersionEntry
+	IsTruncated bool
+}
+
+// ListVersions is List for current versions, retained versions and delete markers. A key's newest entry comes first.
+func (c *Client) ListVersions(
+	ctx context.Context, bucket string, options ListVersionsOptions,
+) iter.Seq2[VersionEntry, error] {
+	return iterateVersions(options, func(options ListVersionsOptions) (VersionPage, error) {
+		return c.ListVersionsPage(ctx, bucket, options)
+	})
+}
+
+// ListVersionsPage returns one page of ListVersions.
+func (c *Client) ListVersionsPage(
+	ctx context.Context, bucket string, options ListVersionsOptions,
+) (page VersionPage, err error) {
+	err = c.useBucket(ctx, bucket, func(current incarnation) error {
+		request, err := newListRequest(ctx, current, options.ListOptions)
+		if err != nil {
+			return err
+		}
+		method := c.selectVersionsMethod()
+		startsInKey := (options.StartAfterSequence != 0) && (string(request.Start) == options.StartAfter+"\x00")
+		if startsInKey && (method == protocol.Method_LIST_VERSIONS) {
+			request.Start = []byte(options.StartAfter)
+			request.EndSequence = options.StartAfterSequence
+		}
+		entries, isTruncated, err := c.fetchListEntries(ctx, method, request)
+		if err == nil {
+			page, err = newVersionPage(bucket, entries, isTruncated)
+		}
+		return err
+	})
+	return page, wrapError("list versions in", bucket, options.Prefix, err)
+}
+
+// ListKeyVersions is ListVersions for one key. It asks only that key's shard, for pageSize entries at a time.
+func (c *Client) ListKeyVersions(ctx context.Context, bucket, key string, pageSize int) iter.Seq2[VersionEntry, error] {
+	return iterateVersions(ListVersionsOptions{}, func(options ListVersionsOptions) (page VersionPage, err error) {
+		err = c.useKey(ctx, "list versions of", bucket, key, func(t target) error {
+			page, err = c.fetchKeyVersions(ctx, t, pageSize, options.StartAfterSequence)
+			return err
+		})
+		return page, err
+	})
+}
+
+func (c *Client) fetchKeyVersions(ctx context.Context, t target, limit int, endSequence uint64) (VersionPage, error) {
+	request, err := newListRequest(ctx, t.incarnation, ListOptions{Prefix: t.key, Limit: limit})
+	if err != nil {
+		return VersionPage{}, err
+	}
+	request.ShardIds = append(request.ShardIds, c.getShardID(t))
+	request.Start = []byte(t.key)
+	request.EndSequence = endSequence
+	request.IsExactKey = true
+	response := &protocol.ListObjectsResponse{}
+	err = c.queryShard(ctx, t, c.selectVersionsMethod(), request, response)
+	if err != nil {
+		return VersionPage{}, err
+	}
+	for index, entry := range response.Entries {
+		// LIST_OBJECTS ignores is_exact_key.
+		if entry.Key != t.key {
+			return newVersionPage(t.bucket, response.Entries[:index], false)
+		}
+	}
+	return newVersionPage(t.bucket, response.Entries, response.IsTruncated)
+}
+
+// selectVersionsMethod allows for servers of v0.2.0. While there is one, every version is current.
+func (c *Client) selectVersionsMethod() protocol.Method {
+	if c.getSettings().Revision < protocol.Revision2 {
+		return protocol.Method_LIST_OBJECTS
+	}
+	return protocol.Method_LIST_VERSIONS
+}
+
+func newVersionPage(bucket string, entries []*protocol.ListEntry, isTruncated bool) (VersionPage, error) {
+	page := VersionPage{Entries: make([]VersionEntry, len(entries)), IsTruncated: isTruncated}
+	for index, entry := range entries {
+		listed, err := newListEntry(bucket, entry)
+		if err != nil {
+			return VersionPage{}, err
+		}
+		// An entry of LIST_OBJECTS has no sequence.
+		isLatest := entry.IsLatest || (!listed.IsPrefix && (entry.Sequence == 0))
+		page.Entries[index] = VersionEntry{
+			ListEntry: listed, IsDeleteMarker: entry.Object.GetIsDeleteMarker(), IsLatest: isLatest,
+			Sequence: entry.Sequence, RetiredAt: convertTime(entry.RetiredUnixMs),
+		}
+	}
+	return page, nil
+}
+
+func iterateVersions(
+	first ListVersionsOptions, fetchPage func(ListVersionsOptions) (VersionPage, error),
+) iter.Seq2[VersionEntry, error] {
+	return func(yield func(VersionEntry, error) bool) {
+		for options := first; ; {
+			page, err := fetchPage(options)
+			if err != nil {
+				yield(VersionEntry{}, err)
+				return
+			}
+			for _, entry := range page.Entries {
+				if !yield(entry, nil) {
+					return
+				}
+				options.StartAfter = entry.Key
+				options.StartAfterSequence = entry.Sequence
+			}
+			if !page.IsTruncated {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// maxConcurrentSyncs bounds the shards that receive a new retention policy at a time.
+const maxConcurrentSyncs = 64
+
+// Versioning says what a bucket without a Retention does with replaced and deleted versions.
+type Versioning int
+
+const (
+	// VersioningDisabled retains nothing. Versions that were retained earlier are deleted.
+	VersioningDisabled = Versioning(protocol.Versioning_VERSIONING_DISABLED)
+	// VersioningEnabled retains every version until DeleteVersion removes it.
+	VersioningEnabled = Versioning(protocol.Versioning_VERSIONING_ENABLED)
+	// VersioningSuspended keeps the existing versions, and gives new ones NullVersionID.
+	VersioningSuspended = Versioning(protocol.Versioning_VERSIONING_SUSPENDED)
+)
+
+// encodeRetention rounds up to milliseconds.
+func encodeRetention(retention time.Duration) (uint64, error) {
+	if retention < 0 {
+		return 0, fmt.Errorf("%w: the retention is %s, expected at least 0", ErrInvalidArgument, retention)
+	}
+	return (uint64(retention) + uint64(time.Millisecond) - 1) / uint64(time.Millisecond), nil
+}
+
+func (u BucketUpdate) encodeRetentionPolicy(request *protocol.UpdateBucketRequest) error {
+	request.MayShortenRetention = u.MayShortenRetention
+	if u.Versioning != nil {
+		request.Versioning = new(protocol.Versioning(*u.Versioning))
+	}
+	if u.Retention == nil {
+		return nil
+	}
+	retentionMs, err := encodeRetention(*u.Retention)
+	request.RetentionMs = &retentionMs
+	return err
+}
+
+// syncRetentionPolicy returns once every shard has logged the bucket's present policy, or a later one.
+func (c *Client) syncRetentionPolicy(ctx context.Context, name string) error {
+	view, err := c.refreshView(ctx)
+	if err != nil {
+		return err
+	}
+	bucket := view.BucketByName(name)
+	if bucket.GetRetentionPolicy() == nil {
+		return nil
+	}
+	sync := &protocol.SyncBucket{MinPolicyEpoch: bucket.RetentionPolicy.Epoch}
+	command := &protocol.Command{BucketId: bucket.Id, Operation: &protocol.Command_SyncBucket{SyncBucket: sync}}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentSyncs)
+	for _, shardID := range listShardIDs(view.Settings().ShardCount) {
+		group.Go(func() error {
+			message := &protocol.ProposeRequest{ShardId: shardID, Command: command}
+			request := rpc.Request{Method: protocol.Method_PROPOSE, Message: message}
+			return c.callGroup(ctx, shardID, request, ErrUnavailable)
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+)
+
+// mayHoldFile reports whether a listing leaves open that a version has the content of a manifest entry.
+func (e VersionEntry) mayHoldFile(expected ManifestFile) bool {
+	return !e.IsDeleteMarker && (checkRunObject(e.ObjectInfo, nil, expected) == nil)
+}
+
+// selectFileVersion returns the first of candidates with the expected content, or nil. All must pass mayHoldFile.
+// It reads a multipart version, whose checksum shows nothing, unless that is the last candidate.
+func (c *Client) selectFileVersion(
+	ctx context.Context, candidates []VersionEntry, expected ManifestFile,
+) (*VersionEntry, error) {
+	for index, candidate := range candidates {
+		if (candidate.PartCount == 0) || (index == len(candidates)-1) {
+			return &candidate, nil
+		}
+		verifier := newContentVerifier(expected, DigestSelection{})
+		verifier.versionID = candidate.VersionID
+		err := c.readRunFile(ctx, candidate.Bucket, candidate.Key, verifier, io.Discard)
+		if !errors.Is(err, ErrVersionChanged) {
+			return &candidate, err
+		}
+	}
+	return nil, nil
+}
+
+// findRetainedFile returns the ID of a retained version of key with the expected content, or 0.
+func (c *Client) findRetainedFile(ctx context.Context, bucket, key string, expected ManifestFile) (VersionID, error) {
+	var candidates []VersionEntry
+	for entry, err := range c.ListKeyVersions(ctx, bucket, key, MaxPageSize) {
+		if err != nil {
+			return 0, err
+		}
+		if !entry.IsLatest && entry.mayHoldFile(expected) {
+			candidates = append(candidates, entry)
+		}
+	}
+	selected, err := c.selectFileVersion(ctx, candidates, expected)
+	if (selected == nil) || (err != nil) {
+		return 0, err
+	}
+	return selected.VersionID, nil
+}

@@ -1,0 +1,174 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/admission"
+)
+
+var errContentNotRetained = errors.New("no version with the content in the manifest is retained")
+
+// UndeletePrefixOptions are the options of UndeletePrefix.
+type UndeletePrefixOptions struct {
+	// IsDryRun changes nothing, and reports what would be restored.
+	IsDryRun bool
+	// OnRestored receives each restored version, as it was listed. It is never called concurrently.
+	OnRestored func(ObjectInfo)
+}
+
+// RestoredObjects counts what UndeletePrefix has restored.
+type RestoredObjects struct {
+	ObjectCount int
+	TotalBytes  int64
+	// UnchangedCount is the number of objects that were already current.
+	UnchangedCount int
+}
+
+// prefixRestoration is the state of one UndeletePrefix call.
+type prefixRestoration struct {
+	client *Client
+	// prefix is empty or ends with a slash.
+	bucket, prefix string
+	options        UndeletePrefixOptions
+	problemList
+
+	resultMutex sync.Mutex
+	result      RestoredObjects
+}
+
+// UndeletePrefix gives every deleted key below PREFIX/ its newest retained version. The files of a run get the content
+// that its manifest describes instead, even if they were overwritten. Keys that were deleted before
+// the manifest above them was written belong to an earlier run, and stay deleted.
+//
+// The manifests come last, so no run appears published while it lacks files. A run with a file that is no longer
+// retained gets its other files but no manifest, and the error is an ErrNotFound with a *RunError.
+// The call is not atomic: after an error, it returns what it has restored, and may be repeated.
+func (c *Client) UndeletePrefix(
+	ctx context.Context, bucket, prefix string, options UndeletePrefixOptions,
+) (RestoredObjects, error) {
+	r := &prefixRestoration{client: c, bucket: bucket, prefix: joinKey(prefix, ""), options: options}
+	err := r.restoreAll(admission.WithoutQueueBound(ctx))
+	if err == nil {
+		err = newRunError(ErrNotFound, "these files could not be restored, and so neither their manifests", r.problems)
+	}
+	return r.result, wrapError("undelete", bucket, prefix, err)
+}
+
+func (r *prefixRestoration) restoreAll(ctx context.Context) error {
+	manifestsByDepth := map[int][]*keyRestoration{}
+	err := r.restoreConcurrently(ctx, func(ctx context.Context, start func(*keyRestoration)) error {
+		return r.client.planRestorations(ctx, r.bucket, r.prefix, func(plan *keyRestoration) {
+			if !isManifestKey(plan.key) {
+				start(plan)
+				return
+			}
+			depth := strings.Count(plan.key, "/")
+			manifestsByDepth[depth] = append(manifestsByDepth[depth], plan)
+		})
+	})
+	// A deeper key of that name may be a file of an enclosing run.
+	for _, depth := range slices.Backward(slices.Sorted(maps.Keys(manifestsByDepth))) {
+		if err != nil {
+			break
+		}
+		err = r.restoreConcurrently(ctx, func(_ context.Context, start func(*keyRestoration)) error {
+			for _, plan := range manifestsByDepth[depth] {
+				start(plan)
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+// restoreConcurrently executes the plans that produce passes to start.
+func (r *prefixRestoration) restoreConcurrently(
+	parent context.Context, produce func(ctx context.Context, start func(*keyRestoration)) error,
+) error {
+	group, ctx := errgroup.WithContext(parent)
+	group.SetLimit(deleteConcurrency)
+	start := func(plan *keyRestoration) {
+		group.Go(func() error { return r.restoreKey(ctx, plan) })
+	}
+	group.Go(func() error { return produce(ctx, start) })
+	return group.Wait()
+}
+
+// restoreKey records a failure that concerns only this key as a problem.
+func (r *prefixRestoration) restoreKey(ctx context.Context, plan *keyRestoration) error {
+	if (plan.describedRun != nil) && plan.describedRun.isIncomplete.Load() {
+		plan.markRunsIncomplete()
+		return nil
+	}
+	selected, err := plan.selectVersion(ctx, r.client)
+	if selected != nil {
+		err = r.restoreVersion(ctx, plan.current, *selected)
+	}
+	switch {
+	case errors.Is(err, ErrNotFound), errors.Is(err, ErrPreconditionFailed), errors.Is(err, errContentNotRetained):
+		r.addProblem(plan.key, err)
+		plan.markRunsIncomplete()
+	case (err != nil) && (ctx.Err() != nil):
+		// The caller repeats the whole call, so it need not resolve the writes that were in flight.
+		return ctx.Err()
+	case err != nil:
+		return err
+	case selected != nil:
+		r.addProblem(plan.key, plan.checkInnerRuns(*selected))
+		r.recordResult(*selected)
+	}
+	return nil
+}
+
+// restoreVersion makes selected current, unless the key has changed since current, which may be nil, was listed.
+func (r *prefixRestoration) restoreVersion(ctx context.Context, current *VersionEntry, selected VersionEntry) error {
+	if selected.IsLatest || r.options.IsDryRun {
+		return nil
+	}
+	condition := Condition{IfAbsent: true}
+	switch {
+	case current == nil:
+	case r.client.wouldDiscard(*current):
+		return fmt.Errorf("%w: the bucket would not retain the key's current version", ErrPreconditionFailed)
+	case current.IsImmutable:
+		options := DeleteOptions{Condition: Condition{IfVersion: current.Version}}
+		_, err := r.client.Delete(ctx, r.bucket, current.Key, options)
+		if err != nil {
+			return err
+		}
+	default:
+		condition = Condition{IfVersion: current.Version}
+	}
+	options := UndeleteOptions{Condition: condition, VersionID: selected.VersionID}
+	_, err := r.client.Undelete(ctx, r.bucket, selected.Key, options)
+	return err
+}
+
+// wouldDiscard reports whether a delete would lose a current version.
+func (c *Client) wouldDiscard(current VersionEntry) bool {
+	policy := c.router.View().BucketByName(current.Bucket).GetRetentionPolicy()
+	isSuspended := Versioning(policy.GetEffectiveVersioning()) == VersioningSuspended
+	return !policy.RetainsVersions() || (isSuspended && (current.VersionID == NullVersionID))
+}
+
+func (r *prefixRestoration) recordResult(selected VersionEntry) {
+	r.resultMutex.Lock()
+	defer r.resultMutex.Unlock()
+	if selected.IsLatest {
+		r.result.UnchangedCount++
+		return
+	}
+	r.result.ObjectCount++
+	r.result.TotalBytes += selected.Size
+	if r.options.OnRestored != nil {
+		r.options.OnRestored(selected.ObjectInfo)
+	}
+}

@@ -1,0 +1,45 @@
+package control
+
+import (
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// restrictRetentionChange clears may_shorten_retention in the request of any key but an administrator's or a node's.
+func (s *Service) restrictRetentionChange(call *rpc.Call, request any) {
+	update, isUpdate := request.(*protocol.UpdateBucketRequest)
+	if !isUpdate {
+		return
+	}
+	view, _, err := s.getLeaderView()
+	keyID := call.GetCaller(update.Caller).KeyId
+	update.MayShortenRetention = update.MayShortenRetention && (err == nil) && view.IsAdmin(keyID)
+}
+
+// changeRetentionPolicy applies the retention settings of request to bucket, which is not yet part of the draft.
+func (d *draft) changeRetentionPolicy(bucket *protocol.Bucket, request *protocol.UpdateBucketRequest) error {
+	previous := bucket.RetentionPolicy
+	policy := &protocol.RetentionPolicy{
+		Epoch: d.Epoch, RetentionMs: previous.GetRetentionMs(), Versioning: previous.GetVersioning(),
+	}
+	if request.RetentionMs != nil {
+		policy.RetentionMs = *request.RetentionMs
+	}
+	if request.Versioning != nil {
+		policy.Versioning = *request.Versioning
+	}
+	switch {
+	case (policy.RetentionMs == previous.GetRetentionMs()) && (policy.Versioning == previous.GetVersioning()):
+		return nil
+	case d.Settings.Revision < protocol.Revision2:
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "retention needs v0.3.0 on every metadata server")
+	case (policy.RetentionMs < previous.GetRetentionMs()) && !request.MayShortenRetention:
+		return protocol.Errorf(protocol.Code_PERMISSION_DENIED,
+			"bucket %q retains versions for %s, and only an administrator key may shorten that",
+			bucket.Name, time.Duration(previous.RetentionMs)*time.Millisecond)
+	}
+	bucket.RetentionPolicy = policy
+	return policy.Validate()
+}
