@@ -84,6 +84,7 @@ func TestDeleteObjectsChecksGrantOfEachKey(t *testing.T) {
 		require.Equal(f, []string{"AccessDenied"}, codes)
 		f.requireAbsent("/runs/inbox/1")
 		f.requireContent("/runs/other", []byte("content"))
-		f.withGrants(admin.Grant{Bucket: "*", Prefix: "inbox", CanWrite: true}).send("PUT /new", nil).requireAccessDenied()
+		writer = f.withGrants(admin.Grant{Bucket: "*", Prefix: "inbox", CanWrite: true})
+		writer.send("PUT /new", nil).requireAccessDenied()
 	})
 }
