@@ -56,10 +56,18 @@ func (c *cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	c.accessKey, c.secretKey = "compare", rand.Text()
-	switch c.storeName {
-	case storeMinIO:
+	switch {
+	case (c.storeName == storeNative) && (c.remoteConfigPath != ""):
+		c.configPath = c.remoteConfigPath
+		return nil
+	case (c.storeName == storeMinIO) && (c.remoteMinIOAddress != ""):
+		c.s3Endpoints = []string{c.remoteMinIOAddress}
+		c.accessKey = os.Getenv("MINIO_ROOT_USER")
+		c.secretKey = os.Getenv("MINIO_ROOT_PASSWORD")
+		return nil
+	case c.storeName == storeMinIO:
 		return c.startMinIO()
-	case storeSeaweed:
+	case c.storeName == storeSeaweed:
 		return c.startSeaweed(ctx)
 	default:
 		return c.startCpstore(ctx, c.storeName == storeGateway)

@@ -1,16 +1,13 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/bench"
@@ -21,6 +18,9 @@ import (
 type fileSet struct {
 	fileCount int
 	fileBytes int64
+	// savesSpace keeps one file's bytes on the local disk: the sources are hard links to one file,
+	// and each file is downloaded by a command of its own.
+	savesSpace bool
 }
 
 // copyFiles times the run commands of cpstore, or s5cmd on an S3 store, and verifies the downloaded files.
@@ -40,102 +40,110 @@ func (c *cluster) copyFiles(ctx context.Context, files fileSet) (*bench.Result, 
 		return nil, err
 	}
 	result := &bench.Result{Workload: "files", Operations: map[string]bench.OperationResult{}}
-	for _, step := range c.listFileSteps(ctx, files, parent, bucket) {
+	job := &copyJob{cluster: c, fileSet: files, parent: parent, bucket: bucket}
+	for _, step := range job.listSteps() {
 		// A step must not pay for the dirty pages of earlier ones.
 		if err := syncFileSystem(parent); err != nil {
 			return nil, err
 		}
 		startTime := time.Now()
-		if err := step.run(); err != nil {
-			return nil, err
+		if err := step.run(ctx); err != nil {
+			return nil, fmt.Errorf("%s: %w", step.name, errors.Join(err, context.Cause(ctx)))
 		}
-		result.Operations[step.name] = bench.OperationResult{Count: 1, MaxMs: 1000 * time.Since(startTime).Seconds()}
+		seconds := time.Since(startTime).Seconds()
+		fmt.Fprintf(os.Stderr, "  %s %s: %.2f s\n", c.storeName, step.name, seconds)
+		totalMs := result.Operations[step.name].MaxMs + 1000*seconds
+		result.Operations[step.name] = bench.OperationResult{Count: 1, MaxMs: totalMs}
 	}
 	transferMs := result.Operations["put"].MaxMs + result.Operations["get"].MaxMs
 	result.OpsPerSecond = 2000 * float64(files.fileCount) / transferMs
-	for index := range files.fileCount {
-		if verifyFile(filepath.Join(parent, "destination"), getFileName(index)) != nil {
-			result.ViolationCount++
-		}
-	}
+	result.ViolationCount = job.violationCount
 	return result, nil
 }
 
-type fileStep struct {
-	name string
-	run  func() error
+// copyJob is the state of one copyFiles call.
+type copyJob struct {
+	fileSet
+	cluster        *cluster
+	parent, bucket string
+	violationCount int64
 }
 
-func (c *cluster) listFileSteps(ctx context.Context, files fileSet, parent, bucket string) []fileStep {
-	source := filepath.Join(parent, "source")
-	destination := filepath.Join(parent, "destination")
-	run := bucket + "/run"
-	program := []string{c.cpstorePath, "--config", c.configPath}
-	arguments := map[string][]string{
-		"create_bucket": {"bucket", "create", bucket},
-		"put":           {"publish", source, run},
-		"get":           {"download", run, destination},
-		"verify":        {"verify", run},
-		"delete":        {"rm", run, "--recursive"},
-	}
-	if c.storeName != storeNative {
-		endpoint := "http://" + c.s3Endpoints[0]
-		program = []string{filepath.Join(c.peerDirectory, "s5cmd"), "--log", "error", "--endpoint-url", endpoint}
-		arguments = map[string][]string{
-			"create_bucket": {"mb", "s3://" + bucket},
-			"put":           {"cp", source + "/", "s3://" + run + "/"},
-			"get":           {"cp", "s3://" + run + "/*", destination + "/"},
-			"delete":        {"rm", "s3://" + run + "/*"},
-		}
-	}
-	newStep := func(name string) fileStep {
-		return fileStep{name, func() error {
-			command := exec.CommandContext(ctx, program[0], slices.Concat(program[1:], arguments[name])...)
-			command.Env = c.getClientEnvironment()
-			output, err := command.CombinedOutput()
-			if err != nil {
-				err = errors.Join(err, context.Cause(ctx))
-				return fmt.Errorf("%s: %w: %.500s", command, err, bytes.TrimSpace(output))
-			}
-			return nil
-		}}
-	}
-	steps := []fileStep{
-		newStep("create_bucket"),
-		{"local_write", func() error { return errors.Join(files.create(source), syncFileSystem(parent)) }},
-		newStep("put"),
-		{"remove_source", func() error { return os.RemoveAll(source) }},
-		// cpstore syncs the downloaded files and s5cmd does not, so the time of both includes a sync.
-		{"get", func() error { return errors.Join(newStep("get").run(), syncFileSystem(parent)) }},
-	}
-	if arguments["verify"] != nil {
-		steps = append(steps, newStep("verify"))
-	}
-	return append(steps, newStep("delete"))
+// fileStep is timed. The times of steps with one name are added.
+type fileStep struct {
+	name string
+	run  func(context.Context) error
 }
+
+func (j *copyJob) getSourcePath() string      { return filepath.Join(j.parent, "source") }
+func (j *copyJob) getDestinationPath() string { return filepath.Join(j.parent, "destination") }
 
 func getFileName(index int) string { return fmt.Sprintf("lane-%d/file-%d", index%16, index) }
 
-func (f fileSet) create(directory string) error {
-	for index := range f.fileCount {
-		path := filepath.Join(directory, getFileName(index))
-		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-			return err
-		}
-		file, err := os.Create(path)
-		if err != nil {
-			return err
-		}
-		_, err = io.Copy(file, payload.NewValue(getFileName(index), f.fileBytes).NewReader())
-		if err := errors.Join(err, file.Close()); err != nil {
+func (j *copyJob) listSteps() []fileStep {
+	steps := []fileStep{
+		{"create_bucket", j.createBucket},
+		{"local_write", j.createSource},
+		{"put", j.uploadFiles},
+		{"remove_source", func(context.Context) error { return os.RemoveAll(j.getSourcePath()) }},
+	}
+	filesPerDownload := j.fileCount
+	if j.savesSpace {
+		filesPerDownload = 1
+	}
+	for first := 0; first < j.fileCount; first += filesPerDownload {
+		steps = append(steps,
+			fileStep{"get", func(ctx context.Context) error { return j.downloadFiles(ctx, first) }},
+			fileStep{"check", func(context.Context) error { return j.checkAndRemoveFiles(first, filesPerDownload) }})
+	}
+	steps = append(steps, fileStep{"list", j.listObjects})
+	if j.cluster.storeName == storeNative {
+		steps = append(steps, fileStep{"watch", j.watchObjects}, fileStep{"verify", j.verifyRun})
+	}
+	return append(steps, fileStep{"delete", j.deleteObjects})
+}
+
+func (j *copyJob) createSource(context.Context) error {
+	for index := range j.fileCount {
+		if err := j.createFile(index); err != nil {
 			return err
 		}
 	}
-	return nil
+	return syncFileSystem(j.parent)
 }
 
-func verifyFile(directory, name string) error {
-	file, err := os.Open(filepath.Join(directory, name))
+func (j *copyJob) createFile(index int) error {
+	path := filepath.Join(j.getSourcePath(), getFileName(index))
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	if j.savesSpace && (index > 0) {
+		return os.Link(filepath.Join(j.getSourcePath(), getFileName(0)), path)
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, payload.NewValue(getFileName(index), j.fileBytes).NewReader())
+	return errors.Join(err, file.Close())
+}
+
+// checkAndRemoveFiles counts the downloaded files with wrong content as violations, and removes the destination.
+func (j *copyJob) checkAndRemoveFiles(firstIndex, fileCount int) error {
+	for index := firstIndex; index < firstIndex+fileCount; index++ {
+		payloadKey := getFileName(index)
+		if j.savesSpace {
+			payloadKey = getFileName(0)
+		}
+		if verifyFile(filepath.Join(j.getDestinationPath(), getFileName(index)), payloadKey) != nil {
+			j.violationCount++
+		}
+	}
+	return os.RemoveAll(j.getDestinationPath())
+}
+
+func verifyFile(path, payloadKey string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
@@ -144,5 +152,5 @@ func verifyFile(directory, name string) error {
 	if _, err := io.Copy(&check, file); err != nil {
 		return err
 	}
-	return check.CheckComplete(name)
+	return check.CheckComplete(payloadKey)
 }

@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -28,6 +29,7 @@ const (
 type options struct {
 	cpstorePath, peerDirectory, dataDirectory, outputDirectory string
 	fileDirectory                                              string
+	remoteConfigPath, remoteMinIOAddress                       string
 	fileCount                                                  int
 	rowNames, storeNames                                       []string
 	roundCount, sweepRoundCount                                int
@@ -91,6 +93,10 @@ func newCommand() *cobra.Command {
 	flags.StringVar(&o.dataDirectory, "dir", os.TempDir(), "parent of each store's data directory; /dev/shm measures tmpfs")
 	flags.StringVar(&o.fileDirectory, "files-dir", "", "parent of the local files that a row copies (default: --dir)")
 	flags.IntVar(&o.fileCount, "file-count", 0, "number of files that a row copies (default: the row's own)")
+	flags.StringVar(&o.remoteConfigPath, "remote-cpstore", "",
+		"measure the running cluster of this client configuration, instead of starting one")
+	flags.StringVar(&o.remoteMinIOAddress, "remote-minio", "",
+		"measure the running MinIO at this HOST:PORT, with MINIO_ROOT_USER and MINIO_ROOT_PASSWORD")
 	flags.StringSliceVar(&o.rowNames, "rows", listDefaultRowNames(),
 		"rows to measure; also "+strings.Join(optionalRowNames, " and "))
 	flags.StringSliceVar(&o.storeNames, "stores", storeNames, "stores to measure")
@@ -127,6 +133,9 @@ func (o *options) complete() (err error) {
 	}
 	if min(o.gatewayCount, o.seaweedGatewayCount) < 1 || max(o.gatewayCount, o.seaweedGatewayCount) > maxGatewayCount {
 		return fmt.Errorf("--gateways is %d and --seaweedfs-gateways is %d, expected 1 to %d", o.gatewayCount, o.seaweedGatewayCount, maxGatewayCount)
+	}
+	if o.usesNamespace && ((o.remoteConfigPath != "") || (o.remoteMinIOAddress != "")) {
+		return errors.New("--remote-cpstore and --remote-minio require --namespace=false")
 	}
 	for _, path := range []*string{&o.cpstorePath, &o.peerDirectory, &o.dataDirectory} {
 		if *path, err = filepath.Abs(*path); err != nil {

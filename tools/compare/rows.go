@@ -56,17 +56,18 @@ func measureDuration(kind, label string) measure {
 }
 
 var fileSets = map[string]fileSet{
-	"small-files": {10_000, 64 << 10},
-	"large-files": {4, 1 << 30},
-	"many-files":  {200_000, 8 << 10},
-	"huge-file":   {1, 20e9},
+	"small-files": {fileCount: 10_000, fileBytes: 64 << 10},
+	"large-files": {fileCount: 4, fileBytes: 1 << 30},
+	"many-files":  {fileCount: 200_000, fileBytes: 8 << 10},
+	"huge-files":  {fileCount: 3, fileBytes: 20e9, savesSpace: true},
 }
 
 // optionalRowNames need too much time or space to be measured by default.
-var optionalRowNames = []string{"many-files", "huge-file"}
+var optionalRowNames = []string{"many-files", "huge-files"}
 
 var fileMeasures = []measure{
 	measureDuration("put", "upload"), measureDuration("get", "download"), measureDuration("verify", "verify"),
+	measureDuration("list", "list"), measureDuration("watch", "watch"),
 	measureDuration("delete", "delete"), measureDuration("local_write", "local write"),
 }
 
@@ -104,7 +105,7 @@ var rows = []row{
 	{"small-files", nil, fileMeasures},
 	{"large-files", nil, fileMeasures},
 	{"many-files", nil, fileMeasures},
-	{"huge-file", nil, fileMeasures},
+	{"huge-files", nil, fileMeasures},
 	{sweepRowName, func(o *options) string {
 		return fmt.Sprintf("--workload %s --keys %d --duration %s", o.sweepWorkload, o.sweepKeyCount, o.sweepDuration)
 	}, nil},
