@@ -28,10 +28,10 @@ func listTargetBenchmarks() []runner.Benchmark {
 		newBenchmark("Target/Pause/metadata", benchmarkPause, pausedProcesses{role: "metadata", count: 1}),
 		{Name: "Target/Overload", F: benchmarkOverload},
 		{Name: "Target/Contention", F: benchmarkContention},
-		newBenchmark("Target/Watch/own-prefixes", benchmarkWatchLatency, nil),
-		newBenchmark("Target/Watch/one-prefix", benchmarkWatchLatency,
-			[]string{"--watch-prefixes=1", "--watch-interval=1s"}),
-		{Name: "Target/Watch/throughput", F: benchmarkWatchThroughput},
+		newBenchmark("Target/Watch/delay/own-prefixes", benchmarkWatchLatency, nil),
+		newBenchmark("Target/Watch/delay/one-prefix", benchmarkWatchLatency, onePrefixFlags),
+		newBenchmark("Target/Watch/throughput/own-prefixes", benchmarkWatchThroughput, nil),
+		newBenchmark("Target/Watch/throughput/one-prefix", benchmarkWatchThroughput, onePrefixFlags),
 	}
 }
 

@@ -1,30 +1,80 @@
 package main
 
 import (
+	"slices"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/bench"
 )
 
-const watchersFlag = "--watchers=1000"
+// watcherSetupTime bounds the time in which the watchers connect and, afterwards, disconnect.
+const watcherSetupTime = 8 * time.Second
+
+// onePrefixFlags give every watcher one event a second. By default, each has its own prefix and an event every 10 s.
+var onePrefixFlags = []string{"--watch-prefixes=1", "--watch-interval=1s"}
+
+// startWatchers runs 1,000 watchers and the writers of their manifests in one process, so that all can share a prefix.
+func (c *cluster) startWatchers(flags []string) *load {
+	defaults := []string{"--watchers=1000", "--processes=1", "--rate=1", "--clients=1", "--keys=1"}
+	return c.startLoad(slices.Concat(defaults, flags)...)
+}
 
 // benchmarkWatchLatency measures from the start of a manifest's put, which bounds the time from its commit.
 func benchmarkWatchLatency(b *testing.B, flags []string) {
-	flags = append([]string{watchersFlag, getRateFlag(b, 0.5)}, flags...)
-	result := startCluster(b, nil).startLoad(flags...).waitForResult()
+	rateFlag := getRateFlag(b, 0.5)
+	c := startCluster(b, nil)
+	peak := c.startLoad(rateFlag, "--duration", (*duration + watcherSetupTime).String())
+	peak.waitForWarmup()
+	watched := c.startWatchers(flags).waitForResult()
+	result := peak.waitForResult()
+	require.Zero(b, result.ErrorCount, "errors of peak: %v", result.Errors)
 	reportFigures(b, "", result.Figures)
-	b.ReportMetric(result.Operations["watched_put"].P99Ms, "manifest-put-p99-ms")
-	events := result.Operations["watch_event"]
+	b.ReportMetric(watched.Operations["watched_put"].P99Ms, "manifest-put-p99-ms")
+	events := watched.Operations["watch_event"]
 	b.ReportMetric(events.P50Ms, "event-p50-ms")
+	b.ReportMetric(events.MaxMs, "event-max-ms")
 	reportAtLeast(b, "events", float64(events.Count), 1000)
 	reportAtMost(b, "event-p99-ms", events.P99Ms, 50)
-	reportFailures(b, result)
+	reportFailures(b, watched)
 }
 
-// benchmarkWatchThroughput counts the puts of the watched manifests as a cost of the watchers.
-func benchmarkWatchThroughput(b *testing.B) {
-	alone := startCluster(b, nil).measureBaseline()
-	watched := startCluster(b, nil).startLoad(watchersFlag).waitForResult()
-	reportFigures(b, "alone-", alone.Figures)
-	reportFigures(b, "", watched.Figures)
-	reportAtLeast(b, "throughput-%", 100*watched.OpsPerSecond/alone.OpsPerSecond, 95)
+// benchmarkWatchThroughput adds the watchers to the middle of one closed loop, and compares that part with the parts
+// before and after it, which cancels a drift of the machine's speed. The watchers' own CPU time and the puts of their
+// manifests count as their cost.
+func benchmarkWatchThroughput(b *testing.B, flags []string) {
+	c := startCluster(b, nil)
+	peak := c.startLoad("--duration", ((3 * *duration) + *warmup + watcherSetupTime).String())
+	peak.waitForWarmup()
+	startTime := time.Now().Add(*warmup)
+	time.Sleep(*warmup + *duration)
+	watchers := c.startWatchers(flags)
+	watchers.waitForWarmup()
+	watchedOffset := time.Since(startTime) + *warmup
+	watched := watchers.waitForResult()
+	afterOffset := time.Since(startTime) + time.Second
+	result := peak.waitForResult()
+	require.Zero(b, result.ErrorCount, "errors of peak: %v", result.Errors)
+	beforeRate := computeMeanRate(b, result.Timeline, 0)
+	watchedRate := computeMeanRate(b, result.Timeline, watchedOffset)
+	afterRate := computeMeanRate(b, result.Timeline, afterOffset)
+	b.ReportMetric(beforeRate, "before-ops/s")
+	b.ReportMetric(watchedRate, "ops/s")
+	b.ReportMetric(afterRate, "after-ops/s")
+	reportAtLeast(b, "throughput-%", 200*watchedRate/(beforeRate+afterRate), 95)
 	reportFailures(b, watched)
+}
+
+// computeMeanRate returns the operations per second in the duration that begins at offset.
+func computeMeanRate(b *testing.B, timeline []bench.Second, offset time.Duration) float64 {
+	firstIndex := int(offset.Seconds())
+	endIndex := firstIndex + int(duration.Seconds())
+	require.LessOrEqual(b, endIndex, len(timeline), "the watchers' setup exceeded %s", watcherSetupTime)
+	var operationCount int64
+	for _, second := range timeline[firstIndex:endIndex] {
+		operationCount += second.OperationCount
+	}
+	return float64(operationCount) / duration.Seconds()
 }
