@@ -177,13 +177,21 @@ func TestDownloadNeverMixesWithOtherFiles(t *testing.T) {
 	})
 }
 
-func TestFailedMoveOfADownloadIsReversed(t *testing.T) {
+func TestRunReplacesOnlyAnEmptyRecoveryDirectory(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		_, err := f.publishRun(writeRun(t, fstest.MapFS{"first": {}, "lost+found/file": {}}), "run")
+		run := fstest.MapFS{"first": {Data: []byte("1")}, "lost+found/file": {Data: []byte("2")}}
+		_, err := f.publishRun(writeRun(t, run), "run")
 		require.NoError(t, err)
 		directory := writeRun(t, fstest.MapFS{"lost+found": {Mode: fs.ModeDir}})
-		require.ErrorIs(t, f.downloadRun("run", directory), fs.ErrExist)
-		require.Equal(t, []string{"lost+found"}, listNames(t, directory))
+		require.NoError(t, f.downloadRun("run", directory))
+		requireRun(t, run, directory)
+
+		recovered := fstest.MapFS{"lost+found/#12": {Data: []byte("recovered")}}
+		directory = writeRun(t, recovered)
+		err = f.downloadRun("run", directory)
+		require.ErrorIs(t, err, client.ErrInvalidArgument)
+		require.ErrorContains(t, err, `its own "lost+found"`)
+		requireRun(t, recovered, directory)
 	})
 }
 

@@ -24,8 +24,6 @@ type PublishOptions struct {
 	FollowsLinks bool
 	// Digests adds hashes of each file to the manifest.
 	Digests DigestSelection
-	// IsDryRun only checks the directory, and sends no request. The result's Manifest lacks versions and hashes.
-	IsDryRun bool
 	// Concurrency is the number of small files in flight. 0 selects the default.
 	Concurrency int
 	// Progress is never called concurrently.
@@ -75,20 +73,8 @@ func (p *publication) getFullPath(file ManifestFile) string {
 }
 
 func (p *publication) publishRun(ctx context.Context, directory string) (RunInfo, error) {
-	exclude, err := parseGlobs(p.options.Exclude)
-	if err != nil {
+	if err := p.scanAndValidate(ctx, directory); err != nil {
 		return RunInfo{}, err
-	}
-	local := localRun{directory: directory, exclude: exclude, followsLinks: p.options.FollowsLinks}
-	p.scan, err = local.scanDirectory(ctx)
-	if err != nil {
-		return RunInfo{}, err
-	}
-	if err := p.validateScan(); err != nil {
-		return RunInfo{}, err
-	}
-	if p.options.IsDryRun {
-		return newRunInfo(p.scan.manifest, ObjectInfo{Bucket: p.bucket, Key: joinKey(p.prefix, ManifestName)}), nil
 	}
 	p.scan.waitUntilConclusive()
 	published, err := p.client.readManifest(ctx, p.bucket, p.prefix)

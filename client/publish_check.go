@@ -11,6 +11,30 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+// PlanPublish checks directory as Publish does before its first upload, and needs no cluster.
+// The result's Manifest lists the entries that Publish would store, without versions and hashes.
+func PlanPublish(ctx context.Context, directory, bucket, prefix string, options PublishOptions) (RunInfo, error) {
+	p := &publication{bucket: bucket, prefix: prefix, options: options}
+	if err := p.scanAndValidate(ctx, directory); err != nil {
+		return RunInfo{}, wrapError("publish", bucket, prefix, err)
+	}
+	return newRunInfo(p.scan.manifest, ObjectInfo{Bucket: bucket, Key: joinKey(prefix, ManifestName)}), nil
+}
+
+// scanAndValidate sets p.scan.
+func (p *publication) scanAndValidate(ctx context.Context, directory string) error {
+	exclude, err := parseGlobs(p.options.Exclude)
+	if err != nil {
+		return err
+	}
+	local := localRun{directory: directory, exclude: exclude, followsLinks: p.options.FollowsLinks}
+	p.scan, err = local.scanDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	return p.validateScan()
+}
+
 // validateScan reports everything about the directory that would make the call fail later.
 func (p *publication) validateScan() error {
 	manifest := p.scan.manifest

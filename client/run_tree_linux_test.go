@@ -121,8 +121,9 @@ func TestPublishReportsAllProblemsBeforeAnyUpload(t *testing.T) {
 		longPath := strings.Repeat(strings.Repeat("d", 200)+"/", 5) + strings.Repeat("f", 30)
 		directory := writeRun(t, fstest.MapFS{"a": {}, longPath: {}, "CPSTORE-DOWNLOAD-INCOMPLETE": {}})
 		require.NoError(t, syscall.Mkfifo(directory+"/fifo", 0o600))
-		for _, isDryRun := range []bool{true, false} {
-			_, err := f.store.Publish(f.ctx, directory, bucket, "run", client.PublishOptions{IsDryRun: isDryRun})
+		_, planErr := client.PlanPublish(f.ctx, directory, bucket, "run", client.PublishOptions{})
+		_, publishErr := f.publishRun(directory, "run")
+		for _, err := range []error{planErr, publishErr} {
 			require.ErrorIs(t, err, client.ErrInvalidArgument)
 			require.Equal(t, []string{"CPSTORE-DOWNLOAD-INCOMPLETE", longPath, "fifo"}, listProblemPaths(t, err))
 		}
@@ -244,5 +245,27 @@ func TestNameThatResemblesEscapedPathKeepsItsKey(t *testing.T) {
 		require.Equal(t, 1, published.Manifest.FormatVersion)
 		f.requireContent("run/10%FBS/R1.fastq", []byte("reads"))
 		f.requireDownload("run", run)
+	})
+}
+
+func TestModificationTimeAfter2262IsKept(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		source := writeRun(t, fstest.MapFS{"lane/reads": {}})
+		paths := []string{"/lane/reads", "/lane"}
+		timespec := syscall.Timespec{Sec: time.Date(2400, 1, 1, 0, 0, 0, 0, time.UTC).Unix(), Nsec: 5}
+		for _, path := range paths {
+			require.NoError(t, syscall.UtimesNano(source+path, []syscall.Timespec{timespec, timespec}))
+		}
+		_, err := f.publishRun(source, "run")
+		require.NoError(t, err)
+		destination := t.TempDir()
+		require.NoError(t, f.downloadRun("run", destination))
+		for _, path := range paths {
+			expected, err := os.Stat(source + path)
+			require.NoError(t, err)
+			actual, err := os.Stat(destination + path)
+			require.NoError(t, err)
+			require.Equal(t, expected.ModTime(), actual.ModTime(), path)
+		}
 	})
 }

@@ -25,6 +25,12 @@ const (
 	scanBatchSize   = 64
 )
 
+// A recorded modification time lies in the years 1 to 9999, which JSON can encode, and after the zero time.
+const (
+	minModifiedUnixSeconds = -62_135_596_799
+	maxModifiedUnixSeconds = 253_402_300_799
+)
+
 var (
 	errSpecialFile  = errors.New("it is not a regular file, a directory or a symbolic link; remove or exclude it")
 	errReservedPath = errors.New("its name is reserved for an unfinished download")
@@ -148,8 +154,8 @@ func (s *directoryScan) addLink(localPath string) error {
 }
 
 func (a *EntryAttributes) recordAttributes(mode fs.FileMode, modifiedAt time.Time) {
-	// The conversion keeps the year within the range that JSON can encode.
-	a.ModifiedAt = time.Unix(0, modifiedAt.UnixNano()).UTC()
+	unixSeconds := min(max(modifiedAt.Unix(), minModifiedUnixSeconds), maxModifiedUnixSeconds)
+	a.ModifiedAt = time.Unix(unixSeconds, int64(modifiedAt.Nanosecond())).UTC()
 	// Windows has no permission bits, and Go reports its files as writable by everybody.
 	if runtime.GOOS != "windows" {
 		a.Mode = fmt.Sprintf("%03o", mode.Perm())

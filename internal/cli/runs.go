@@ -22,6 +22,7 @@ const (
 
 func (a *application) newPublishCommand() *cobra.Command {
 	var options client.PublishOptions
+	var isDryRun bool
 	publishRun := func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
 		bar := a.newProgressBar("publish")
 		options.Progress = bar.setRunProgress
@@ -31,9 +32,6 @@ func (a *application) newPublishCommand() *cobra.Command {
 			return adviseResuming(ctx, err)
 		}
 		a.warnOfExternalLinks(run.Manifest.Links)
-		if options.IsDryRun {
-			return a.printDryRun(run)
-		}
 		return a.printRun("published", run)
 	}
 	command := &cobra.Command{
@@ -45,16 +43,35 @@ func (a *application) newPublishCommand() *cobra.Command {
 			"Running it again resumes, and restores deleted objects.",
 		Example: "  cpstore publish /data/run-42 runs/42 --exclude Thumbnail_Images --exclude '*.tmp' --md5",
 		Args:    cobra.ExactArgs(2),
-		RunE:    a.runOnObject(1, publishRun),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if isDryRun {
+				return a.planPublish(command.Context(), arguments[0], arguments[1], options)
+			}
+			return a.runOnObject(1, publishRun)(command, arguments)
+		},
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&options.Exclude, "exclude", nil, excludeUsage)
-	flags.BoolVar(&options.IsDryRun, "dry-run", false, "check DIR and list its entries, but upload nothing")
+	flags.BoolVar(&isDryRun, "dry-run", false, "check DIR and list its entries, but upload nothing")
 	flags.BoolVar(&options.FollowsLinks, "follow-links", false, followLinksUsage)
 	flags.BoolVar(&options.Digests.MD5, "md5", false, "record each file's MD5 in the manifest")
 	flags.BoolVar(&options.Digests.SHA256, "sha256", false, "record each file's SHA-256 in the manifest")
 	flags.IntVar(&options.Concurrency, "concurrency", 0, concurrencyUsage)
 	return command
+}
+
+// planPublish runs publish --dry-run, which reads no configuration.
+func (a *application) planPublish(ctx context.Context, directory, runPath string, options client.PublishOptions) error {
+	bucket, prefix, err := parseObjectPath(runPath)
+	if err != nil {
+		return err
+	}
+	run, err := client.PlanPublish(ctx, directory, bucket, prefix, options)
+	if err != nil {
+		return err
+	}
+	a.warnOfExternalLinks(run.Manifest.Links)
+	return a.printDryRun(run)
 }
 
 // warnOfExternalLinks precedes the result, after which the user may delete targets that were not stored.

@@ -27,6 +27,17 @@ func writeRunDirectory(t *testing.T) string {
 	return directory
 }
 
+func TestPublishDryRunNeedsNoConfiguration(t *testing.T) {
+	var output strings.Builder
+	app := &application{
+		stdout: &output, stderr: &output, signals: absentSignals{},
+		loadConfig: func(string) (client.Config, error) { return client.Config{}, fs.ErrNotExist },
+	}
+	exitCode := app.runCommandLine(t.Context(), []string{"publish", writeRunDirectory(t), "runs/42", "--dry-run"})
+	require.Equal(t, exitSuccess, exitCode, &output)
+	assert.Contains(t, output.String(), "would publish runs/42/manifest.json  3 files")
+}
+
 func TestPublishDryRunListsEntriesAndStoresNothing(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		directory := writeRunDirectory(t)

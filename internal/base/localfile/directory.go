@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 )
 
 const (
@@ -128,10 +129,26 @@ func writeExistingDirectory(ctx context.Context, directory string, content Conte
 	if err := checkNoUserEntries(directory, false); err != nil {
 		return err
 	}
+	if err := vacateRecoveryDirectory(directory, content.Layout); err != nil {
+		return err
+	}
 	if err := staging.buildTree(ctx, content, true); err != nil {
 		return err
 	}
 	return fillDirectory(directory, staging.path, content.Layout)
+}
+
+// vacateRecoveryDirectory removes the empty lost+found of directory, if layout has its own.
+func vacateRecoveryDirectory(directory string, layout Layout) error {
+	if !layout.hasTopLevelName(RecoveryDirectoryName) {
+		return nil
+	}
+	err := syscall.Rmdir(filepath.Join(directory, RecoveryDirectoryName))
+	if (err == nil) || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return fmt.Errorf("directory %s %w: the run has its own %q, and the existing one cannot be removed: %w",
+		directory, ErrNotEmpty, RecoveryDirectoryName, err)
 }
 
 // createParents durably creates the missing ancestors of path.

@@ -104,6 +104,11 @@ func reverseMoves(directory, stagingPath string, layout Layout) error {
 	if err != nil {
 		return err
 	}
+	// vacateRecoveryDirectory preceded the moves, so this one is the layout's.
+	recoveryInfo, err := os.Lstat(filepath.Join(directory, RecoveryDirectoryName))
+	if (err == nil) && recoveryInfo.IsDir() && layout.hasTopLevelName(RecoveryDirectoryName) {
+		names = append(names, RecoveryDirectoryName)
+	}
 	for _, name := range names {
 		if err := checkWithinLayout(directory, name, layout); err != nil {
 			return err

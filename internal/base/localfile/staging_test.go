@@ -2,9 +2,11 @@ package localfile
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -56,4 +58,35 @@ func TestInterruptedMovesAreResumed(t *testing.T) {
 	require.Equal(t, "moved staged", listVisibleNames(directory))
 	require.Equal(t, 2, partialCount)
 	require.NoDirExists(t, staging.path)
+}
+
+func TestFailedMoveIsReversed(t *testing.T) {
+	directory := t.TempDir()
+	err := WriteDirectory(t.Context(), directory, Content{
+		Layout:      Layout{Files: map[string]Attributes{"first": {}, "lost+found/file": {}}},
+		IsTransient: func(error) bool { return false },
+		WriteFiles: func(tree *Tree) error {
+			require.NoError(t, os.Mkdir(directory+"/lost+found", 0o700))
+			return errors.Join(tree.WriteFile("first", writeNothing), tree.WriteFile("lost+found/file", writeNothing))
+		},
+	})
+	require.ErrorIs(t, err, fs.ErrExist)
+	names, err := fs.Glob(os.DirFS(directory), "*")
+	require.NoError(t, err)
+	require.Equal(t, []string{"lost+found"}, names)
+}
+
+func TestMovedRecoveryDirectoryIsResumed(t *testing.T) {
+	directory := t.TempDir()
+	staging, err := openStagingDirectory(directory, ".")
+	require.NoError(t, err)
+	require.NoError(t, staging.lock.Close())
+	require.NoError(t, os.CopyFS(directory, fstest.MapFS{markerName: {Mode: fs.ModeDir}, "lost+found/file": {}}))
+	require.NoError(t, WriteDirectory(t.Context(), directory, Content{
+		Layout:      Layout{Files: map[string]Attributes{"lost+found/file": {}}},
+		IsTransient: func(error) bool { return false },
+		WriteFiles:  func(tree *Tree) error { return tree.WriteFile("lost+found/file", writeNothing) },
+	}))
+	require.Equal(t, "lost+found", listVisibleNames(directory))
+	require.FileExists(t, directory+"/lost+found/file")
 }

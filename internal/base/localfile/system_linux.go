@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -190,4 +192,23 @@ func hasReliableSyncfs(directory *os.File) bool {
 // syncFileSystem is a variable for the same reason as syncFile.
 var syncFileSystem = func(directory *os.File) error {
 	return os.NewSyscallError("syncfs", unix.Syncfs(int(directory.Fd())))
+}
+
+// changeModificationTime is futimens(3). Unlike Root.Chtimes, it resolves no path, and takes a time after 2262.
+// The kernel clamps the time to the range of the file system.
+func changeModificationTime(_ *os.Root, _ string, file *os.File, modifiedAt time.Time) error {
+	timespec, err := unix.TimeToTimespec(modifiedAt)
+	if err != nil {
+		return err
+	}
+	times := [2]unix.Timespec{{Nsec: unix.UTIME_OMIT}, timespec}
+	for {
+		_, _, errno := unix.Syscall6(unix.SYS_UTIMENSAT, file.Fd(), 0, uintptr(unsafe.Pointer(&times)), 0, 0, 0)
+		if errno == 0 {
+			return nil
+		}
+		if errno != unix.EINTR {
+			return &fs.PathError{Op: "futimens", Path: file.Name(), Err: errno}
+		}
+	}
 }

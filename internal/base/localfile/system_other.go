@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"time"
 )
 
 // EnlargePipe has no effect: only Linux can resize a pipe.
@@ -30,3 +31,14 @@ func hasDefaultACL(string) bool { return false }
 func hasReliableSyncfs(*os.File) bool { return false }
 
 func syncFileSystem(*os.File) error { return errors.ErrUnsupported }
+
+func createUnlinkedFile(string, fs.FileMode) (*os.File, error) { return nil, errors.ErrUnsupported }
+
+func linkFile(*os.File) error { return errors.ErrUnsupported }
+
+// changeModificationTime clamps the time to the years 1678 to 2262, outside which Chtimes overflows.
+func changeModificationTime(root *os.Root, entryPath string, _ *os.File, modifiedAt time.Time) error {
+	epoch := time.Unix(0, 0)
+	clampedOffset := modifiedAt.Sub(epoch)
+	return root.Chtimes(entryPath, time.Time{}, epoch.Add(clampedOffset))
+}

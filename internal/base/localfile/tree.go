@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"iter"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -39,6 +42,19 @@ type Layout struct {
 	// Directories may omit the parents of other entries.
 	Directories map[string]Attributes
 	LinkTargets map[string]string
+}
+
+// hasTopLevelName reports whether name is an entry of the layout, or the first element of one.
+func (l Layout) hasTopLevelName(name string) bool {
+	for _, paths := range []iter.Seq[string]{maps.Keys(l.Directories), maps.Keys(l.LinkTargets), maps.Keys(l.Files)} {
+		for entryPath := range paths {
+			firstElement, _, _ := strings.Cut(entryPath, "/")
+			if firstElement == name {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Tree is the staging directory of one WriteDirectory call. It is safe for concurrent use.
@@ -89,7 +105,7 @@ func (t *Tree) WriteFile(filePath string, write func(file *os.File, isPartial bo
 	err = syncAndClose(file, nil)
 	if err == nil && runtime.GOOS == "windows" {
 		// Windows may update the modification time when the writing handle is closed.
-		return t.setModificationTime(filePath, attributes)
+		return t.setModificationTime(filePath, nil, attributes)
 	}
 	return err
 }
@@ -130,7 +146,7 @@ func (t *Tree) createDirectoryLocked(directoryPath string) error {
 
 // setAttributes changes the entry at entryPath, which is open as file.
 func (t *Tree) setAttributes(entryPath string, file *os.File, attributes Attributes) error {
-	err := t.setModificationTime(entryPath, attributes)
+	err := t.setModificationTime(entryPath, file, attributes)
 	if err != nil || !attributes.HasPermissions {
 		return err
 	}
@@ -148,11 +164,12 @@ func (t *Tree) setAttributes(entryPath string, file *os.File, attributes Attribu
 	return ignoreFixedAttributes(file.Chmod(permissions | (info.Mode() & fs.ModeSetgid)))
 }
 
-func (t *Tree) setModificationTime(entryPath string, attributes Attributes) error {
+// setModificationTime uses the open file on Linux, and entryPath on other systems.
+func (t *Tree) setModificationTime(entryPath string, file *os.File, attributes Attributes) error {
 	if attributes.ModifiedAt.IsZero() {
 		return nil
 	}
-	return ignoreFixedAttributes(t.root.Chtimes(entryPath, time.Time{}, attributes.ModifiedAt))
+	return ignoreFixedAttributes(changeModificationTime(t.root, entryPath, file, attributes.ModifiedAt))
 }
 
 // ignoreFixedAttributes drops the error of a file system with a fixed owner or fixed permissions, such as FAT.

@@ -75,11 +75,16 @@ func replaceKeepingRights(path string, existing fs.FileInfo, write func(*os.File
 	})
 }
 
-// replaceFile writes a temporary sibling of path and renames it.
+// replaceFile writes a temporary sibling of path and renames it. Where the file system allows it,
+// that file has no name until it is complete, so a killed process leaves nothing.
 func replaceFile(path string, mode fs.FileMode, write func(*os.File) error) error {
 	directory := filepath.Dir(path)
 	temporaryPath := filepath.Join(directory, temporaryFilePrefix+rand.Text())
-	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	file, err := createUnlinkedFile(temporaryPath, mode)
+	isUnlinked := err == nil
+	if !isUnlinked {
+		file, err = os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	}
 	if err != nil {
 		return err
 	}
@@ -88,6 +93,12 @@ func replaceFile(path string, mode fs.FileMode, write func(*os.File) error) erro
 	if err := write(file); err != nil {
 		return err
 	}
+	if isUnlinked {
+		if err := flushAndLinkFile(file); err != nil {
+			return err
+		}
+	}
+	// This sync follows the link, so that the inode's link count is durable too.
 	if err := syncAndClose(file, nil); err != nil {
 		return err
 	}
@@ -95,4 +106,16 @@ func replaceFile(path string, mode fs.FileMode, write func(*os.File) error) erro
 		return err
 	}
 	return syncDirectory(directory)
+}
+
+// flushAndLinkFile syncs a large file first, so that its temporary name exists only briefly.
+func flushAndLinkFile(file *os.File) error {
+	info, err := file.Stat()
+	if (err == nil) && (info.Size() >= backgroundSyncBytes) {
+		err = syncFile(file)
+	}
+	if err != nil {
+		return err
+	}
+	return linkFile(file)
 }
