@@ -8,10 +8,19 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/curlew-genomics/cpstore/internal/bench"
 	"github.com/curlew-genomics/cpstore/internal/bench/payload"
+)
+
+const (
+	checkConcurrency  = 16
+	checkSectionBytes = 64 << 20
 )
 
 // fileSet is a directory that a command-line client uploads and downloads.
@@ -57,7 +66,7 @@ func (c *cluster) copyFiles(ctx context.Context, files fileSet) (*bench.Result, 
 	}
 	transferMs := result.Operations["put"].MaxMs + result.Operations["get"].MaxMs
 	result.OpsPerSecond = 2000 * float64(files.fileCount) / transferMs
-	result.ViolationCount = job.violationCount
+	result.ViolationCount = job.violationCount.Load()
 	return result, nil
 }
 
@@ -66,7 +75,9 @@ type copyJob struct {
 	fileSet
 	cluster        *cluster
 	parent, bucket string
-	violationCount int64
+	// values holds the content of each source file, by index.
+	values         []payload.Value
+	violationCount atomic.Int64
 }
 
 // fileStep is timed. The times of steps with one name are added.
@@ -118,39 +129,51 @@ func (j *copyJob) createFile(index int) error {
 		return err
 	}
 	if j.savesSpace && (index > 0) {
+		j.values = append(j.values, j.values[0])
 		return os.Link(filepath.Join(j.getSourcePath(), getFileName(0)), path)
 	}
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(file, payload.NewValue(getFileName(index), j.fileBytes).NewReader())
+	j.values = append(j.values, payload.NewValue(getFileName(index), j.fileBytes))
+	_, err = io.Copy(file, j.values[index].NewReader())
 	return errors.Join(err, file.Close())
 }
 
-// checkAndRemoveFiles counts the downloaded files with wrong content as violations, and removes the destination.
+// checkAndRemoveFiles counts each wrong section of a downloaded file as a violation, and removes the destination.
 func (j *copyJob) checkAndRemoveFiles(firstIndex, fileCount int) error {
+	var group errgroup.Group
+	group.SetLimit(checkConcurrency)
 	for index := firstIndex; index < firstIndex+fileCount; index++ {
-		payloadKey := getFileName(index)
-		if j.savesSpace {
-			payloadKey = getFileName(0)
-		}
-		if verifyFile(filepath.Join(j.getDestinationPath(), getFileName(index)), payloadKey) != nil {
-			j.violationCount++
+		path := filepath.Join(j.getDestinationPath(), getFileName(index))
+		for offset := int64(0); offset < j.fileBytes; offset += checkSectionBytes {
+			group.Go(func() error {
+				if verifySection(path, j.values[index], offset) != nil {
+					j.violationCount.Add(1)
+				}
+				return nil
+			})
 		}
 	}
-	return os.RemoveAll(j.getDestinationPath())
+	return errors.Join(group.Wait(), os.RemoveAll(j.getDestinationPath()))
 }
 
-func verifyFile(path, payloadKey string) error {
+// verifySection checks the size of a file, and its checkSectionBytes from offset.
+func verifySection(path string, expected payload.Value, offset int64) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	var check payload.Verifier
-	if _, err := io.Copy(&check, file); err != nil {
+	info, err := file.Stat()
+	if err != nil {
 		return err
 	}
-	return check.CheckComplete(payloadKey)
+	if info.Size() != expected.Size {
+		return fmt.Errorf("%s has %d bytes, expected %d", path, info.Size(), expected.Size)
+	}
+	_, err = io.Copy(payload.NewVerifier(expected, offset), io.NewSectionReader(file, offset, checkSectionBytes))
+	// The check must not fill the memory that the stores share.
+	return errors.Join(err, unix.Fadvise(int(file.Fd()), offset, checkSectionBytes, unix.FADV_DONTNEED))
 }
