@@ -8,16 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
-)
-
-const (
-	// maxWatchWait is how long a server holds a long poll, and so the age of an idle watcher's positions.
-	maxWatchWait = 10 * time.Second
-	// watchReplyTimeout follows a long poll's wait. It detects a silent server whose successor's announcement is lost.
-	watchReplyTimeout = 5 * time.Second
 )
 
 // watchPoller keeps one long poll open at each metadata server, for all the shards that the server leads.
@@ -30,10 +22,9 @@ type watchPoller struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	calls  sync.WaitGroup
-	// runsOnly is WatchOptions.RunsOnly.
-	runsOnly bool
-	bucket   string
-	// results has room for one element per shard, so a send never blocks.
+	// contentType is that of every request.
+	contentType string
+	// results has the responses of one long poll in their order. It has room for one element per shard.
 	results chan watchResult
 	// routesChanged is signalled after a change of the map or the announcement of a leader.
 	routesChanged <-chan struct{}
@@ -46,26 +37,23 @@ type watchPoller struct {
 	idleShardIDs map[string][]protocol.ShardID
 }
 
-type longPoll struct {
-	shardIDs []protocol.ShardID
-	cancel   context.CancelFunc
-	// isSuperseded means that the poll was cancelled only to add shards to it.
-	isSuperseded bool
-}
-
 // watchResult has either response or err. poll is nil for a result of a search, whose error is final.
 type watchResult struct {
 	address  string
 	poll     *longPoll
 	response *protocol.WatchObjectsResponse
 	err      error
+	// isPartial means that the shards stay in poll.
+	isPartial bool
 }
 
 func startWatchPoller(client *Client, cursor *watchCursor, runsOnly bool) *watchPoller {
 	p := &watchPoller{
 		client: client, cursor: cursor, results: make(chan watchResult, len(cursor.Shards)),
 		polls: map[string]*longPoll{}, idleShardIDs: map[string][]protocol.ShardID{},
-		runsOnly: runsOnly, bucket: cursor.Bucket,
+	}
+	if runsOnly {
+		p.contentType = manifestContentType
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.routesChanged, p.unsubscribe = client.router.SubscribeToRoutes()
@@ -123,7 +111,7 @@ func (p *watchPoller) checkCursor() error {
 
 func (p *watchPoller) handleResult(result watchResult, consume func([]*protocol.WatchEvent) error) error {
 	address := result.address
-	if result.poll != nil {
+	if (result.poll != nil) && !result.isPartial {
 		delete(p.polls, address)
 	}
 	switch {
@@ -147,6 +135,9 @@ func (p *watchPoller) handleResponse(result watchResult, consume func([]*protoco
 		return err
 	}
 	p.cursor.setPositions(response.Positions)
+	if result.isPartial {
+		return nil
+	}
 	shardIDs := slices.Grow(p.idleShardIDs[result.address], len(response.Positions))
 	for _, position := range response.Positions {
 		shardIDs = append(shardIDs, position.ShardId)
@@ -184,22 +175,6 @@ func (p *watchPoller) startLongPolls() {
 	}
 }
 
-func (p *watchPoller) startLongPoll(address string, shardIDs []protocol.ShardID) {
-	request := p.cursor.newRequest(shardIDs)
-	request.WaitMs = uint32(async.AddJitter(maxWatchWait, 75, 100).Milliseconds())
-	ctx, cancel := context.WithTimeout(p.ctx, maxWatchWait+watchReplyTimeout)
-	poll := &longPoll{shardIDs: shardIDs, cancel: cancel}
-	p.polls[address] = poll
-	p.calls.Go(func() {
-		defer cancel()
-		response, err := p.fetchEvents(ctx, address, request)
-		if err != nil {
-			sleepBeforeRetry(ctx, 0)
-		}
-		p.results <- watchResult{address: address, poll: poll, response: response, err: err}
-	})
-}
-
 // hasOtherLeader reports whether the cached leader of any of the shards is not at address.
 func (p *watchPoller) hasOtherLeader(address string, shardIDs []protocol.ShardID) bool {
 	return slices.ContainsFunc(shardIDs, func(shardID protocol.ShardID) bool {
@@ -215,12 +190,14 @@ func (p *watchPoller) startLeaderSearch(shardIDs []protocol.ShardID) {
 	callServer := func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
 		ctx, cancel := p.client.limitStep(ctx)
 		defer cancel()
-		response, err := p.fetchEvents(ctx, address, cursor.newRequest(shardIDs))
+		request := cursor.newRequest(shardIDs)
+		request.ContentType = p.contentType
+		response, err := p.client.callWatch(ctx, address, request)
 		if err != nil {
 			return nil, err
 		}
 		if len(response.Positions) > 0 {
-			p.results <- watchResult{address: address, response: response}
+			p.sendResult(watchResult{address: address, response: response})
 		}
 		return response.Redirects, nil
 	}
@@ -232,31 +209,28 @@ func (p *watchPoller) startLeaderSearch(shardIDs []protocol.ShardID) {
 		defer warningTimer.Stop()
 		err := p.client.router.CallShards(p.ctx, shardIDs, callServer)
 		if protocol.GetCode(err) == protocol.Code_PRECONDITION_FAILED {
-			p.results <- watchResult{err: fmt.Errorf("%w: %w", ErrInvalidCursor, err)}
+			p.sendResult(watchResult{err: fmt.Errorf("%w: %w", ErrInvalidCursor, err)})
 		} else if err != nil {
-			p.results <- watchResult{err: convertError(p.ctx, err, ErrUnavailable)}
+			p.sendResult(watchResult{err: convertError(p.ctx, err, ErrUnavailable)})
 		}
 	})
 }
 
-// fetchEvents is callWatch with the filter that the servers do not apply.
-func (p *watchPoller) fetchEvents(
-	ctx context.Context, address string, request *protocol.WatchObjectsRequest,
-) (*protocol.WatchObjectsResponse, error) {
-	response, err := p.client.callWatch(ctx, address, request)
-	if (err == nil) && p.runsOnly {
-		response.Events, err = p.client.selectRunEvents(ctx, p.bucket, response.Events)
+// sendResult blocks while results is full, until the watcher is read or closed.
+func (p *watchPoller) sendResult(result watchResult) {
+	select {
+	case p.results <- result:
+	case <-p.ctx.Done():
 	}
-	return response, err
 }
 
+// callWatch sends a request that does not wait.
 func (c *Client) callWatch(
 	ctx context.Context, address string, request *protocol.WatchObjectsRequest,
 ) (*protocol.WatchObjectsResponse, error) {
 	response := &protocol.WatchObjectsResponse{}
 	_, err := c.router.Pool().Call(ctx, address, rpc.Request{
 		Method: protocol.Method_WATCH_OBJECTS, Message: request, Response: response,
-		IsBackground: request.WaitMs > 0, SkipsPings: request.WaitMs > 0,
 	})
 	return response, err
 }

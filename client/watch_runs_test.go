@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
 // readKeys returns the keys that watcher reports within a minute.
@@ -49,20 +48,17 @@ func TestWatchOfRunsOmitsNestedManifestFiles(t *testing.T) {
 	})
 }
 
-func TestWatchOfRunsRepeatsFailedLookup(t *testing.T) {
+func TestResumedWatchOfRunsOmitsRemovedRuns(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		watcher, err := f.newClient("watcher").Watch(f.ctx, bucket, client.WatchOptions{RunsOnly: true})
+		watcher, err := f.store.Watch(f.ctx, bucket, client.WatchOptions{RunsOnly: true, SkipExisting: true})
 		require.NoError(t, err)
-		defer watcher.Close()
-		require.Empty(t, f.readKeys(watcher))
-		// The open requests still get their responses, but no lookup reaches a server.
-		for _, node := range f.ListNodes(config.RoleMetadata) {
-			f.Network.Block("watcher", node.Config.Name)
-		}
-		_, err = f.publishRun(writeRun(t, generateSmallRun()), "run")
+		watcher.Close()
+		f.publishSmallRun("removed")
+		f.publishSmallRun("kept")
+		require.NoError(t, f.deleteKey("removed/manifest.json"))
+		resumed, err := f.store.Watch(f.ctx, bucket, client.WatchOptions{RunsOnly: true, Cursor: watcher.GetCursor()})
 		require.NoError(t, err)
-		require.Empty(t, f.readKeys(watcher))
-		f.Network.Heal()
-		require.Equal(t, []string{"run/manifest.json"}, f.readKeys(watcher))
+		defer resumed.Close()
+		require.Equal(t, []string{"kept/manifest.json"}, f.readKeys(resumed))
 	})
 }

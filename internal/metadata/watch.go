@@ -3,12 +3,14 @@ package metadata
 import (
 	"context"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/metadata/changelog"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -28,6 +30,8 @@ type watchQuery struct {
 	response *protocol.WatchObjectsResponse
 	// remainingBytes is the unused part of maxWatchPageBytes.
 	remainingBytes int
+	// isCaughtUp means that the request had to wait for the response, and that no scan was needed.
+	isCaughtUp bool
 }
 
 func (s *Server) handleWatchObjects(
@@ -43,7 +47,7 @@ func (s *Server) handleWatchObjects(
 	if err := q.validateRequest(); err != nil {
 		return nil, err
 	}
-	run := q.waitForEvents
+	run := q.streamEvents
 	if request.SkipsExisting {
 		run = q.skipExisting
 	}
@@ -109,15 +113,37 @@ func (q *watchQuery) readEndIndex(read shardRead) (uint64, error) {
 	return appliedIndex + 1, read.checkResult(err)
 }
 
+// streamEvents keeps the request open while it is caught up, so that a commit costs each of its watchers one message.
+// A watcher with a backlog gets an answer instead, and its next request paces the server.
+func (q *watchQuery) streamEvents(ctx context.Context) error {
+	for range min(q.request.PartialReplyCount, protocol.MaxPartialWatchReplyCount) {
+		err := q.waitForEvents(ctx)
+		hasOnlyEvents := (len(q.response.Events) > 0) && (len(q.response.Redirects) == 0)
+		if (err != nil) || !q.isCaughtUp || !hasOnlyEvents {
+			return err
+		}
+		if err := q.checkAccess(); err != nil {
+			return err
+		}
+		isSent := q.call.SendPartialReply(q.response)
+		if !isSent {
+			return nil
+		}
+		q.response.Events = nil
+	}
+	return q.waitForEvents(ctx)
+}
+
 // waitForEvents fills the response once it has an event, a redirect or an unfinished scan, or wait_ms has passed.
 func (q *watchQuery) waitForEvents(ctx context.Context) error {
 	deadline := time.Now().Add(min(time.Duration(q.request.WaitMs)*time.Millisecond, maxWaitTime))
-	for {
+	for hasWaited := false; ; hasWaited = true {
 		subscription, err := q.server.changeLog.Subscribe(q.filter, q.request.Positions)
 		if err != nil {
 			return err
 		}
 		isScanning, err := q.readEvents(ctx, subscription.Windows)
+		q.isCaughtUp = hasWaited && !isScanning
 		hasResult := isScanning || (len(q.response.Events) > 0) || (len(q.response.Redirects) > 0)
 		if (err != nil) || hasResult || !time.Now().Before(deadline) {
 			subscription.Close()
@@ -216,13 +242,40 @@ func (q *watchQuery) readWindow(position *protocol.WatchPosition, window *change
 			position.NextIndex = change.Version
 			return nil
 		}
-		q.addEvent(change.Key, change.EncodedObject)
+		err = q.addEvent(read.machine, change.Key, change.Version, change.EncodedObject)
+		err = read.checkResult(err)
+		if err != nil {
+			return err
+		}
 	}
 	position.NextIndex = window.EndIndex
 	return nil
 }
 
-func (q *watchQuery) addEvent(key string, encodedObject []byte) {
-	q.response.Events = append(q.response.Events, &protocol.WatchEvent{Key: key, Object: encodedObject})
+// addEvent applies content_type. An omitted event counts toward the page too, which bounds the lookups.
+func (q *watchQuery) addEvent(machine *shard.Shard, key string, version uint64, encodedObject []byte) error {
 	q.remainingBytes -= len(key) + len(encodedObject)
+	if q.request.ContentType != "" {
+		isMatch, err := q.matchesContentType(machine, key, version)
+		if !isMatch {
+			return err
+		}
+	}
+	q.response.Events = append(q.response.Events, &protocol.WatchEvent{Key: key, Object: encodedObject})
+	return nil
+}
+
+// matchesContentType reports whether version is the current one of key, and has the requested content type.
+func (q *watchQuery) matchesContentType(machine *shard.Shard, key string, version uint64) (bool, error) {
+	current, err := machine.Lookup(q.server.host.DB(), &protocol.LookupRequest{BucketId: q.request.BucketId, Key: key})
+	if (err != nil) && (protocol.GetCode(err) != protocol.Code_NOT_FOUND) {
+		return false, err
+	}
+	if current.GetObject().GetVersion() != version {
+		return false, nil
+	}
+	// Only clients validate attributes, and one malformed object must not end every watch of its prefix.
+	var attributes protocol.Attributes
+	isValid := attributes.UnmarshalVT(current.Object.Attributes) == nil
+	return isValid && strings.HasPrefix(attributes.SystemMetadata["Content-Type"], q.request.ContentType), nil
 }

@@ -78,7 +78,10 @@ func (s *watchScan) scanShard(ctx context.Context, machine *shard.Shard, positio
 		if bytes.HasSuffix(iterator.Key(), suffix) {
 			object := iterator.Entry().Object
 			if (object.Version >= firstVersion) && (object.Version < position.ScanEndIndex) {
-				s.addEvent(string(iterator.Key()), encodeWatchedObject(object))
+				err = s.addEvent(machine, string(iterator.Key()), object.Version, encodeWatchedObject(object))
+			}
+			if err != nil {
+				return err
 			}
 		}
 		err = s.slot.YieldIfDue(ctx)

@@ -5,6 +5,9 @@ import "unicode/utf8"
 // FirstWatchIndex is the next_index of a WatchPosition that covers no commit.
 const FirstWatchIndex = 1
 
+// MaxPartialWatchReplyCount bounds what a server sends to a watcher that is not read.
+const MaxPartialWatchReplyCount = 32
+
 // ValidateWatchFilter refuses a prefix or a suffix that is not a possible part of a key.
 func ValidateWatchFilter(prefix, suffix string) error {
 	if max(len(prefix), len(suffix)) > MaxKeyBytes {

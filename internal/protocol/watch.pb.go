@@ -109,8 +109,13 @@ type WatchObjectsRequest struct {
 	WaitMs uint32 `protobuf:"varint,7,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Reports nothing, and moves each position past every commit that was acknowledged before the request.
 	SkipsExisting bool `protobuf:"varint,8,opt,name=skips_existing,json=skipsExisting,proto3" json:"skips_existing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Unless empty, selects the versions that are current and whose Content-Type begins with this.
+	ContentType string `protobuf:"bytes,9,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
+	// How many responses the server may send as partial replies, at most MaxPartialWatchReplyCount.
+	// Each continues from the positions of the previous one, and restarts wait_ms.
+	PartialReplyCount uint32 `protobuf:"varint,10,opt,name=partial_reply_count,json=partialReplyCount,proto3" json:"partial_reply_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WatchObjectsRequest) Reset() {
@@ -197,6 +202,20 @@ func (x *WatchObjectsRequest) GetSkipsExisting() bool {
 		return x.SkipsExisting
 	}
 	return false
+}
+
+func (x *WatchObjectsRequest) GetContentType() string {
+	if x != nil {
+		return x.ContentType
+	}
+	return ""
+}
+
+func (x *WatchObjectsRequest) GetPartialReplyCount() uint32 {
+	if x != nil {
+		return x.PartialReplyCount
+	}
+	return 0
 }
 
 type WatchEvent struct {
@@ -324,7 +343,7 @@ const file_watch_proto_rawDesc = "" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x06R\tnextIndex\x12$\n" +
 	"\x0escan_end_index\x18\x03 \x01(\x04R\fscanEndIndex\x12\x19\n" +
-	"\bscan_key\x18\x04 \x01(\tR\ascanKey\"\xa6\x02\n" +
+	"\bscan_key\x18\x04 \x01(\tR\ascanKey\"\xf9\x02\n" +
 	"\x13WatchObjectsRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -333,7 +352,10 @@ const file_watch_proto_rawDesc = "" +
 	"\x0erecovery_epoch\x18\x05 \x01(\x04R\rrecoveryEpoch\x124\n" +
 	"\tpositions\x18\x06 \x03(\v2\x16.cpstore.WatchPositionR\tpositions\x12\x17\n" +
 	"\await_ms\x18\a \x01(\rR\x06waitMs\x12%\n" +
-	"\x0eskips_existing\x18\b \x01(\bR\rskipsExisting\"6\n" +
+	"\x0eskips_existing\x18\b \x01(\bR\rskipsExisting\x12!\n" +
+	"\fcontent_type\x18\t \x01(\tR\vcontentType\x12.\n" +
+	"\x13partial_reply_count\x18\n" +
+	" \x01(\rR\x11partialReplyCount\"6\n" +
 	"\n" +
 	"WatchEvent\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +

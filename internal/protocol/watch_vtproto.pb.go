@@ -52,6 +52,8 @@ func (m *WatchObjectsRequest) CloneVT() *WatchObjectsRequest {
 	r.RecoveryEpoch = m.RecoveryEpoch
 	r.WaitMs = m.WaitMs
 	r.SkipsExisting = m.SkipsExisting
+	r.ContentType = m.ContentType
+	r.PartialReplyCount = m.PartialReplyCount
 	if rhs := m.Positions; rhs != nil {
 		tmpContainer := make([]*WatchPosition, len(rhs))
 		for k, v := range rhs {
@@ -199,6 +201,12 @@ func (this *WatchObjectsRequest) EqualVT(that *WatchObjectsRequest) bool {
 		return false
 	}
 	if this.SkipsExisting != that.SkipsExisting {
+		return false
+	}
+	if this.ContentType != that.ContentType {
+		return false
+	}
+	if this.PartialReplyCount != that.PartialReplyCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -385,6 +393,18 @@ func (m *WatchObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PartialReplyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartialReplyCount))
+		i--
+		dAtA[i] = 0x50
+	}
+	if len(m.ContentType) > 0 {
+		i -= len(m.ContentType)
+		copy(dAtA[i:], m.ContentType)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ContentType)))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.SkipsExisting {
 		i--
@@ -618,6 +638,13 @@ func (m *WatchObjectsRequest) SizeVT() (n int) {
 	}
 	if m.SkipsExisting {
 		n += 2
+	}
+	l = len(m.ContentType)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PartialReplyCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartialReplyCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1023,6 +1050,57 @@ func (m *WatchObjectsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SkipsExisting = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentType", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ContentType = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialReplyCount", wireType)
+			}
+			m.PartialReplyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartialReplyCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
