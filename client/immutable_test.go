@@ -69,6 +69,8 @@ func TestPublishRestoresObjectInWriteOnceBucket(t *testing.T) {
 		_, err = f.store.Publish(f.ctx, directory, "archive", "run", client.PublishOptions{})
 		require.ErrorIs(t, err, client.ErrPreconditionFailed)
 		require.ErrorContains(t, err, "new prefix")
+		_, err = f.store.Stat(f.ctx, "archive", "run/log")
+		require.ErrorIs(t, err, client.ErrNotFound, "the refusal must precede every upload")
 	})
 }
 

@@ -92,6 +92,9 @@ func (p *publication) publishRun(ctx context.Context, directory string) (RunInfo
 }
 
 func (p *publication) createRun(ctx context.Context) (RunInfo, error) {
+	if err := p.checkNoRemovedRun(ctx); err != nil {
+		return RunInfo{}, err
+	}
 	p.manifest = p.scan.manifest
 	p.manifest.Files = slices.Clone(p.manifest.Files)
 	if err := processFiles(ctx, p.manifest.Files, p.options.Concurrency, p.options.Progress, p.storeFile); err != nil {
@@ -289,9 +292,7 @@ func (p *publication) commitManifest(ctx context.Context) (RunInfo, error) {
 	info, putErr := p.client.Put(ctx, p.bucket, key, bytes.NewReader(encoded.Bytes()), options)
 	if !isKeyOccupied(putErr) {
 		if errors.Is(putErr, ErrPreconditionFailed) {
-			// A write-once bucket remembers the deleted manifest, which listed other versions.
-			return RunInfo{}, fmt.Errorf("%w: the bucket is write-once, and the prefix has held a run; "+
-				"publish under a new prefix", ErrPreconditionFailed)
+			return RunInfo{}, errRunWasRemoved
 		}
 		return newRunInfo(p.manifest, info), putErr
 	}

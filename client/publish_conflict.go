@@ -6,9 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const publishedAdvice = "the prefix is already published, so use a new one"
+
+// errRunWasRemoved is final, because a second manifest would list other versions than the deleted one.
+var errRunWasRemoved = fmt.Errorf("%w: the bucket is write-once, and the run of this prefix was removed; "+
+	"publish under a new prefix or, if the bucket retains versions, undelete the run", ErrPreconditionFailed)
 
 // PublishConflictError lists all objects of an unpublished prefix that differ from their files, such as those that
 // an earlier Publish stored before the files were complete. It matches ErrPreconditionFailed.
@@ -33,6 +39,24 @@ func (e *PublishConflictError) Error() string {
 }
 
 func (e *PublishConflictError) Unwrap() error { return ErrPreconditionFailed }
+
+// checkNoRemovedRun detects before the first upload that a write-once bucket would refuse the manifest.
+func (p *publication) checkNoRemovedRun(ctx context.Context) error {
+	c := p.client
+	return c.useKey(ctx, "publish", p.bucket, joinKey(p.prefix, ManifestName), func(t target) error {
+		if !c.router.View().Bucket(t.bucketID).GetIsWriteOnce() {
+			return nil
+		}
+		_, err := c.lookUpKey(ctx, t, &protocol.LookupRequest{DetectsTombstone: true}, nil)
+		switch {
+		case errors.Is(err, ErrPreconditionFailed):
+			return errRunWasRemoved
+		case errors.Is(err, ErrNotFound):
+			return nil
+		}
+		return err
+	})
+}
 
 func (p *publication) hasConflicts() bool {
 	p.conflictMutex.Lock()

@@ -2135,9 +2135,12 @@ type LookupRequest struct {
 	// The client then repeats the lookup without it, so a request that it has abandoned reopens nothing.
 	DefersReopen bool `protobuf:"varint,20,opt,name=defers_reopen,json=defersReopen,proto3" json:"defers_reopen,omitempty"`
 	// If set, selects a current or retained version, or a delete marker. Needs Revision2.
-	VersionId     uint64 `protobuf:"varint,25,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VersionId uint64 `protobuf:"varint,25,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// If set, a deleted key of a write-once bucket fails with PRECONDITION_FAILED instead of NOT_FOUND.
+	// v0.2.0 ignores it.
+	DetectsTombstone bool `protobuf:"varint,130,opt,name=detects_tombstone,json=detectsTombstone,proto3" json:"detects_tombstone,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -2266,6 +2269,13 @@ func (x *LookupRequest) GetVersionId() uint64 {
 		return x.VersionId
 	}
 	return 0
+}
+
+func (x *LookupRequest) GetDetectsTombstone() bool {
+	if x != nil {
+		return x.DetectsTombstone
+	}
+	return false
 }
 
 // LookupResponse grants a read lease, counted from when the request was sent.
@@ -2512,7 +2522,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vAuditedDisk\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1d\n" +
 	"\n" +
-	"open_count\x18\x02 \x01(\x04R\topenCount\"\xee\x03\n" +
+	"open_count\x18\x02 \x01(\x04R\topenCount\"\x9c\x04\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -2529,7 +2539,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x12forces_provisional\x18\r \x01(\bR\x11forcesProvisional\x12#\n" +
 	"\rdefers_reopen\x18\x14 \x01(\bR\fdefersReopen\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x19 \x01(\x04R\tversionIdJ\x04\b\b\x10\t\"\xfb\x01\n" +
+	"version_id\x18\x19 \x01(\x04R\tversionId\x12,\n" +
+	"\x11detects_tombstone\x18\x82\x01 \x01(\bR\x10detectsTombstoneJ\x04\b\b\x10\t\"\xfb\x01\n" +
 	"\x0eLookupResponse\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12\x1f\n" +

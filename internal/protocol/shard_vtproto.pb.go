@@ -853,6 +853,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.ForcesProvisional = m.ForcesProvisional
 	r.DefersReopen = m.DefersReopen
 	r.VersionId = m.VersionId
+	r.DetectsTombstone = m.DetectsTombstone
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2301,6 +2302,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 		return false
 	}
 	if this.VersionId != that.VersionId {
+		return false
+	}
+	if this.DetectsTombstone != that.DetectsTombstone {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4462,6 +4466,18 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DetectsTombstone {
+		i--
+		if m.DetectsTombstone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.VersionId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionId))
 		i--
@@ -5561,6 +5577,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 	}
 	if m.VersionId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VersionId))
+	}
+	if m.DetectsTombstone {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10747,6 +10766,26 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DetectsTombstone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DetectsTombstone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -8,8 +8,8 @@ import (
 // A key's content is immutable while its version has Object.is_immutable, and in a write-once bucket from its first
 // put on. There, a delete leaves a tombstone that identifies the content.
 
-func (t *transaction) makeTombstoneKey() rowKey {
-	return t.makeKey(tableTombstones).addBucketID(t.command.BucketId).addString(t.command.Key)
+func (r *reader) makeTombstoneKey(bucketID protocol.BucketID, key string) rowKey {
+	return r.makeKey(tableTombstones).addBucketID(bucketID).addString(key)
 }
 
 // violatesImmutability reports whether object must not follow previous, which is nil for an absent key.
@@ -33,7 +33,7 @@ func (t *transaction) findRequiredContent(current *protocol.Object) *protocol.Ob
 		return current
 	}
 	deleted := &protocol.Object{}
-	if !t.getRow(t.makeTombstoneKey(), deleted) {
+	if !t.getRow(t.makeTombstoneKey(t.command.BucketId, t.command.Key), deleted) {
 		return nil
 	}
 	return deleted
@@ -42,10 +42,10 @@ func (t *transaction) findRequiredContent(current *protocol.Object) *protocol.Ob
 // saveTombstone records the deletion of a write-once key. Before Revision2 the row is empty, and matches no content.
 func (t *transaction) saveTombstone(deleted *protocol.Object) {
 	if t.getRevision() < protocol.Revision2 {
-		t.setBytes(t.makeTombstoneKey(), nil)
+		t.setBytes(t.makeTombstoneKey(t.command.BucketId, t.command.Key), nil)
 		return
 	}
-	t.setRow(t.makeTombstoneKey(), &protocol.Object{
+	t.setRow(t.makeTombstoneKey(t.command.BucketId, t.command.Key), &protocol.Object{
 		Size: deleted.Size, Checksum: deleted.Checksum, PartCount: deleted.PartCount, Crc64: deleted.Crc64,
 	})
 }

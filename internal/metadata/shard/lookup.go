@@ -32,7 +32,7 @@ func (s *Shard) LookupCached(request *protocol.LookupRequest) (*protocol.LookupR
 
 // lookUpKey returns nil, nil if the response needs several rows and r is not a snapshot.
 func (s *Shard) lookUpKey(r *reader, request *protocol.LookupRequest, isSnapshot bool) (*protocol.LookupResponse, error) {
-	if (request.VersionId != 0) && !isSnapshot {
+	if ((request.VersionId != 0) || request.DetectsTombstone) && !isSnapshot {
 		return nil, nil
 	}
 	version := r.findVersion(request.BucketId, request.Key, request.VersionId)
@@ -46,6 +46,9 @@ func (s *Shard) lookUpKey(r *reader, request *protocol.LookupRequest, isSnapshot
 		if request.VersionId != 0 {
 			return nil, protocol.Errorf(protocol.Code_NOT_FOUND,
 				"key %q has no version with ID %s", request.Key, protocol.FormatVersionID(request.VersionId))
+		}
+		if request.DetectsTombstone && r.getRow(r.makeTombstoneKey(request.BucketId, request.Key), &protocol.Object{}) {
+			return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "write-once key %q was deleted", request.Key)
 		}
 		return nil, newAbsentKeyError(request.Key)
 	case !isSnapshot && version.ContentId != 0 && (request.Length > 0 || request.IncludeParts):
