@@ -4,51 +4,140 @@ package cli
 
 import (
 	"context"
-	"log/slog"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
-	"github.com/curlew-genomics/cpstore/internal/node"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
+	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
 )
 
-const recoveryWarning = "Acknowledged writes, deletes and key revocations that reached no survivor are LOST for good."
+const recoveryWarning = "Acknowledged changes that reached neither a running server nor the backup are LOST for good."
+
+type recoverFlags struct {
+	backupDirectory          string
+	nodeAddresses            []string
+	isDryRun, isLossAccepted bool
+}
 
 func (a *application) newRecoverCommand() *cobra.Command {
-	var isLossAccepted bool
-	var retiredNames []string
+	var flags recoverFlags
 	command := &cobra.Command{
-		Use:   "recover --config FILE --accept-data-loss [DIR...]",
-		Short: "Rebuild the metadata offline, after a majority of its disks is lost for good",
-		Long: "Make the metadata server of --config the only voter of every group, with the newest replicas in its\n" +
-			"data directory and in each DIR, a copy of another survivor's. Stop all clients and metadata servers first.\n\n" +
+		Use:   "recover --config NODE_FILE [--backup DIR] --dry-run|--accept-data-loss",
+		Short: "Recover the metadata groups that have lost their majority, while the others serve",
+		Long: "Recover each group that lacks a majority among the running metadata servers, from its latest replica\n" +
+			"or from the backup. Any node's configuration file will do. The command is safe to interrupt and repeat.\n\n" +
 			recoveryWarning + "\nIf the missing disks can come back, restart them instead. See docs/operations.md.",
-		RunE: func(command *cobra.Command, directories []string) error {
-			if !isLossAccepted {
-				return newUsageError("recover needs --accept-data-loss. %s", recoveryWarning)
-			}
-			nodeConfig, err := a.loadNodeConfig()
-			if err != nil {
-				return err
-			}
-			logger, closeLog := a.newLogger(slog.LevelInfo)
-			defer closeLog()
-			environment := node.NewEnvironment(logger)
-			err = node.RecoverMetadata(command.Context(), nodeConfig, directories, environment, retiredNames...)
-			if err != nil {
-				return err
-			}
-			return a.printResult(map[string]any{"node": nodeConfig.Name, "is_recovered": true},
-				"%s now holds every group. %s\nStart it, then the other metadata servers with empty directories.\n"+
-					"No fragment is deleted until you run 'cpstore confirm-recovery'. See docs/operations.md.",
-				nodeConfig.Name, recoveryWarning)
-		},
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return a.runRecover(command.Context(), flags) },
 	}
-	command.Flags().BoolVar(&isLossAccepted, "accept-data-loss", false, "confirm that the newest acknowledged writes may be lost")
-	command.Flags().StringArrayVar(&retiredNames, "retired", nil,
-		"`NAME` of a server that the survivors list but that no longer exists; repeatable")
+	command.Flags().StringVar(&flags.backupDirectory, "backup", "", "`DIR` that 'cpstore backup' has written")
+	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "print the plan and change nothing")
+	command.Flags().BoolVar(&flags.isLossAccepted, "accept-data-loss", false,
+		"confirm that the newest acknowledged writes may be lost")
+	command.Flags().StringArrayVar(&flags.nodeAddresses, "node", nil,
+		"`HOST:PORT` of a server that neither the configuration nor the backup lists; repeatable")
 	return command
+}
+
+func (a *application) runRecover(ctx context.Context, flags recoverFlags) error {
+	if !flags.isDryRun && !flags.isLossAccepted {
+		return newUsageError("recover needs --dry-run or --accept-data-loss. %s", recoveryWarning)
+	}
+	for _, address := range flags.nodeAddresses {
+		err := config.ValidateAddress(address)
+		if err != nil {
+			return newUsageError("--node: %v", err)
+		}
+	}
+	nodeConfig, err := a.loadNodeConfig()
+	if err != nil {
+		return err
+	}
+	options := recovery.Options{Addresses: slices.Concat(nodeConfig.MetadataAddresses, flags.nodeAddresses)}
+	if flags.backupDirectory != "" {
+		options.Backup, err = backup.Open(vfs.Default, flags.backupDirectory)
+		if err != nil {
+			return err
+		}
+		if options.Backup.ClusterID != nodeConfig.ClusterID {
+			return fmt.Errorf("the backup has cluster_id %q, expected %q", options.Backup.ClusterID, nodeConfig.ClusterID)
+		}
+	}
+	options.Router, err = nodeConfig.GetClientConfig().NewRouter(nil)
+	if err != nil {
+		return err
+	}
+	defer options.Router.Close()
+	if flags.isDryRun {
+		return a.printRecoveryPlan(ctx, options)
+	}
+	return a.recoverGroups(ctx, options)
+}
+
+func (a *application) printRecoveryPlan(ctx context.Context, options recovery.Options) error {
+	plan, err := recovery.PlanRecovery(ctx, options)
+	if err != nil {
+		return err
+	}
+	for _, group := range plan.Groups {
+		err = errors.Join(err, a.printGroupPlan(group))
+	}
+	var notes strings.Builder
+	if len(plan.SilentServers) > 0 {
+		fmt.Fprintf(&notes, "not answering: %s\n", quoteText(strings.Join(plan.SilentServers, " ")))
+	}
+	if len(plan.ResetNodes) > 0 {
+		fmt.Fprintf(&notes, "to leave a new, empty cluster: %s\n", quoteText(strings.Join(plan.ResetNodes, " ")))
+	}
+	result := map[string]any{
+		"lost_group_count": len(plan.Groups),
+		"silent_servers":   append([]string{}, plan.SilentServers...),
+		"reset_nodes":      append([]string{}, plan.ResetNodes...),
+	}
+	return errors.Join(err,
+		a.printResult(result, "%s%d groups lack a majority; nothing was changed", &notes, len(plan.Groups)))
+}
+
+func (a *application) printGroupPlan(group recovery.GroupPlan) error {
+	source := "the nodes' cached maps"
+	switch group.Source {
+	case recovery.SourceReplica:
+		source = fmt.Sprint("its replica, at log index ", group.LastIndex)
+	case recovery.SourceBackup:
+		source = "the backup of " + group.BackupTime.UTC().Format(time.RFC3339)
+	case recovery.SourceCachedMap:
+	}
+	return a.printResult(group, "%s: on %s, from %s", group.FormatName(), quoteText(group.Server), source)
+}
+
+func (a *application) recoverGroups(ctx context.Context, options recovery.Options) error {
+	groupCount := 0
+	var outputError error
+	options.OnGroupRecovered = func(group recovery.GroupPlan) {
+		groupCount++
+		outputError = errors.Join(outputError, a.printGroupPlan(group))
+	}
+	err := recovery.RecoverGroups(ctx, options)
+	err = errors.Join(err, outputError)
+	if err != nil {
+		return err
+	}
+	result := map[string]any{"recovered_group_count": groupCount}
+	if groupCount == 0 {
+		return a.printResult(result, "every group has a majority")
+	}
+	return a.printResult(result, "recovered %d groups. %s\n"+
+		"Their fragments are kept until you run 'cpstore confirm-recovery'. See docs/operations.md.",
+		groupCount, recoveryWarning)
 }
 
 func (a *application) newConfirmRecoveryCommand() *cobra.Command {

@@ -90,13 +90,20 @@ func (d *deleteSchedule) admitRequest(settings *protocol.Settings, disk *protoco
 	return true
 }
 
+// isReclamationHeld reports whether the local replica of a shard may wrongly take a fragment for dead. A recovered one
+// may lack the entry that committed the fragment, and one that a recovery has replaced lacks all later entries.
+func (s *Server) isReclamationHeld(view *clustermap.View, shardID protocol.ShardID) bool {
+	status, _ := s.host.GetStatus(shardID)
+	isReplaced := status.AppliedIndex < view.Group(shardID).GetRecovery().GetFirstIndex()
+	return isReplaced || view.HasUnconfirmedRecovery(shardID)
+}
+
 // startDeletes starts to drain the queues of the phase's disks that are due, each disk on its own goroutine.
 // A queued fragment is dead for good, so no confirmation of leadership is needed.
 func (s *Server) startDeletes(view *clustermap.View, schedule *deleteSchedule, phase, phaseCount int) {
 	var candidates []*shardState
 	for _, state := range s.shards {
-		// A lost entry may have committed an upload that the recovered shard has since aborted.
-		isHeld := view.Group(state.id).HasUnconfirmedRecovery()
+		isHeld := s.isReclamationHeld(view, state.id)
 		if state.isLeader() && !isHeld && len(state.machine.Load().GetStats().DeleteQueues) > 0 {
 			candidates = append(candidates, state)
 		}
@@ -124,7 +131,7 @@ func (s *Server) startDeletes(view *clustermap.View, schedule *deleteSchedule, p
 		if _, isBusy := s.deletingDiskIDs.LoadOrStore(disk.Id, nil); !isBusy {
 			s.workers.Go(func() {
 				defer s.deletingDiskIDs.Delete(disk.Id)
-				if err := s.drainDeleteQueues(address, disk.Id, states); err != nil {
+				if err := s.drainDeleteQueues(address, disk.Id, states, view.Epoch()); err != nil {
 					s.metrics.deleteFailures.Inc()
 					s.options.Logger.Debug("cannot delete fragments", "disk_id", disk.Id, "error", err)
 					_ = async.Sleep(s.ctx, deleteRetryInterval)
@@ -135,13 +142,15 @@ func (s *Server) startDeletes(view *clustermap.View, schedule *deleteSchedule, p
 }
 
 // drainDeleteQueues sends a disk the queues of several shards, in as few requests as possible.
-func (s *Server) drainDeleteQueues(address string, diskID protocol.DiskID, states []*shardState) error {
+func (s *Server) drainDeleteQueues(
+	address string, diskID protocol.DiskID, states []*shardState, mapEpoch uint64,
+) error {
 	if err := s.deleteSlots.Acquire(s.ctx, 1); err != nil {
 		return err
 	}
 	defer s.deleteSlots.Release(1)
 	for len(states) > 0 {
-		request := &protocol.DeleteFragmentsRequest{DiskId: diskID}
+		request := &protocol.DeleteFragmentsRequest{DiskId: diskID, MapEpoch: mapEpoch}
 		sequences := map[*shardState]uint64{}
 		for len(states) > 0 && len(request.FragmentIds) < deleteBatchFragments*protocol.FragmentIDSize {
 			state := states[0]

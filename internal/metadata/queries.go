@@ -95,6 +95,8 @@ func (s *Server) handleGetVerdicts(
 		return nil, err
 	}
 	response := &protocol.GetVerdictsResponse{Verdicts: make([]byte, len(fragmentIDs)), Redirects: redirects}
+	// The epoch is read before the verdicts, so they account for every recovery up to it.
+	response.MapEpoch = s.options.Router.View().Epoch()
 	err = s.verdicts.RunRequest(ctx, call, func(slot *admission.Slot) error {
 		for _, read := range reads {
 			err := slot.YieldIfDue(ctx)
@@ -119,12 +121,12 @@ func (s *Server) readVerdicts(
 		shardFragmentIDs[position] = fragmentIDs[index]
 	}
 	verdicts, err := read.machine.GetVerdicts(s.host.DB(), diskID, shardFragmentIDs)
+	view := s.options.Router.View()
+	isHeld := s.isReclamationHeld(view, read.shard.id) || view.Disk(diskID).IsReclamationHeld()
 	err = read.checkResult(err)
 	if err != nil {
 		return err
 	}
-	view := s.options.Router.View()
-	isHeld := view.Group(read.shard.id).HasUnconfirmedRecovery() || view.Disk(diskID).IsReclamationHeld()
 	for position, verdict := range verdicts {
 		if isHeld && (verdict != protocol.Verdict_VERDICT_KEEP) {
 			verdict = protocol.Verdict_VERDICT_HELD

@@ -144,7 +144,8 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 	s.member, err = membership.Open(membership.Options{
 		Node: options.Node, Directory: options.Directory, FS: s.options.FS,
 		InitialAddresses: options.InitialAddresses, Settings: options.Settings, AdminKey: options.AdminKey,
-		OpenHost: s.openHost, Router: options.Router, Server: options.Server, Agent: options.Agent, Logger: options.Logger,
+		WallClock: options.Clock.ReadTime,
+		OpenHost:  s.openHost, Router: options.Router, Server: options.Server, Agent: options.Agent, Logger: options.Logger,
 	})
 	if err != nil {
 		s.transport.pool.Close()
@@ -243,6 +244,8 @@ func (s *Server) registerHandlers() {
 	rpc.Handle(server, protocol.Method_GET_BUCKET_USAGE, rpc.AccessKey, trackHandler(s, s.handleGetBucketUsage))
 	rpc.Handle(server, protocol.Method_LIST_PARTS, rpc.AccessKey, trackHandler(s, s.handleListParts))
 	rpc.Handle(server, protocol.Method_GET_OUTCOME, rpc.AccessKey, trackHandler(s, s.handleGetOutcome))
+	rpc.Handle(server, protocol.Method_LIST_NONEMPTY_BUCKETS, rpc.AccessNode,
+		trackHandler(s, s.handleListNonemptyBuckets))
 	rpc.Handle(server, protocol.Method_GET_VERDICTS, rpc.AccessNode, trackHandler(s, s.handleGetVerdicts))
 }
 

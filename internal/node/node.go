@@ -27,6 +27,9 @@ import (
 // handOverTimeout bounds the graceful part of a shutdown.
 const handOverTimeout = 10 * time.Second
 
+// ErrRestartRequired is the error of a node that must be closed and started again, as Run does.
+var ErrRestartRequired = errors.New("the node must restart")
+
 // Environment is everything outside the process that a node uses, so that tests can replace it.
 type Environment struct {
 	FS        filesystem.FS
@@ -72,6 +75,15 @@ type Node struct {
 
 // Run starts a node and shuts it down gracefully when ctx ends. It returns early if the node fails.
 func Run(ctx context.Context, nodeConfig config.Node, environment Environment) error {
+	for {
+		err := runOnce(ctx, nodeConfig, environment)
+		if !errors.Is(err, ErrRestartRequired) {
+			return err
+		}
+	}
+}
+
+func runOnce(ctx context.Context, nodeConfig config.Node, environment Environment) error {
 	node, err := Start(nodeConfig, environment)
 	if err != nil {
 		return err
@@ -208,7 +220,7 @@ func (n *Node) connect() (err error) {
 	n.agent, err = agent.Open(agent.Options{
 		FS: n.environment.FS, Directory: n.environment.FS.PathJoin(n.config.DataDirectory, "agent"),
 		ClusterID: n.config.ClusterID, NodeName: n.config.Name, Router: n.router, Server: n.server, Logger: logger,
-		Clock: n.clock, SysctlAdvisor: sysctlAdvisor,
+		Clock: n.clock, SysctlAdvisor: sysctlAdvisor, RestartNode: func() { n.cancel(ErrRestartRequired) },
 	})
 	return err
 }

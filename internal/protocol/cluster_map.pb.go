@@ -621,7 +621,7 @@ type Node struct {
 	RelabelEpoch uint64 `protobuf:"varint,13,opt,name=relabel_epoch,json=relabelEpoch,proto3" json:"relabel_epoch,omitempty"`
 	// A shard may still have stripes that this change made violate the placement rule.
 	IsRelabeling bool `protobuf:"varint,14,opt,name=is_relabeling,json=isRelabeling,proto3" json:"is_relabeling,omitempty"`
-	// The operator declared in a recovery that this server no longer exists, so it is no witness until it registers.
+	// A recovery by v0.2.0 declared that this server no longer exists, so it is no witness until it registers.
 	IsRetired bool `protobuf:"varint,15,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
 	// Metadata servers: it has been far slower than the others, so it leads only groups that no other replica can.
 	IsSlow bool `protobuf:"varint,20,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
@@ -1103,10 +1103,14 @@ type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The epoch of the first map after it.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// At most the copy's ID horizon. No lost entry accepted an attempt that was issued earlier.
-	HorizonUnixMs int64 `protobuf:"varint,2,opt,name=horizon_unix_ms,json=horizonUnixMs,proto3" json:"horizon_unix_ms,omitempty"`
 	// Until an operator sets this, the shard deletes no fragment and searches for moved ones.
-	IsConfirmed   bool `protobuf:"varint,3,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	IsConfirmed bool `protobuf:"varint,3,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	// The log of the group's new generation continues after this index. 0 after a recovery by v0.2.0.
+	FirstIndex uint64 `protobuf:"varint,4,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// The lower half of the IDs of the generation's first replica, and of the passive replicas that it fenced.
+	ReplicaSequence uint32 `protobuf:"varint,5,opt,name=replica_sequence,json=replicaSequence,proto3" json:"replica_sequence,omitempty"`
+	// Unless it is 0, the first replica starts empty, and only the coordinator with this ID imports a backup into it.
+	ImportId      uint64 `protobuf:"fixed64,6,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1148,13 +1152,6 @@ func (x *Recovery) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *Recovery) GetHorizonUnixMs() int64 {
-	if x != nil {
-		return x.HorizonUnixMs
-	}
-	return 0
-}
-
 func (x *Recovery) GetIsConfirmed() bool {
 	if x != nil {
 		return x.IsConfirmed
@@ -1162,10 +1159,31 @@ func (x *Recovery) GetIsConfirmed() bool {
 	return false
 }
 
+func (x *Recovery) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *Recovery) GetReplicaSequence() uint32 {
+	if x != nil {
+		return x.ReplicaSequence
+	}
+	return 0
+}
+
+func (x *Recovery) GetImportId() uint64 {
+	if x != nil {
+		return x.ImportId
+	}
+	return 0
+}
+
 type Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Raft ID: the node ID in the upper 32 bits. Never reused within a group: the lower
-	// 32 bits are the epoch at which the replica was added.
+	// 32 bits grow with the epoch at which the replica was added.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Only the store with this ID may host the replica.
 	StoreId uint64 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -1981,11 +1999,14 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x18preferred_leader_node_id\x18\x04 \x01(\rR\x15preferredLeaderNodeId\x12-\n" +
 	"\brecovery\x18\x05 \x01(\v2\x11.cpstore.RecoveryR\brecovery\x12.\n" +
 	"\x13shard_request_rates\x18\n" +
-	" \x03(\rR\x11shardRequestRates\"k\n" +
+	" \x03(\rR\x11shardRequestRates\"\xb2\x01\n" +
 	"\bRecovery\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12&\n" +
-	"\x0fhorizon_unix_ms\x18\x02 \x01(\x03R\rhorizonUnixMs\x12!\n" +
-	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\"S\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
+	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12\x1f\n" +
+	"\vfirst_index\x18\x04 \x01(\x04R\n" +
+	"firstIndex\x12)\n" +
+	"\x10replica_sequence\x18\x05 \x01(\rR\x0freplicaSequence\x12\x1b\n" +
+	"\timport_id\x18\x06 \x01(\x06R\bimportIdJ\x04\b\x02\x10\x03\"S\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +

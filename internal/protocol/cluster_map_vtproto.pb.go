@@ -253,8 +253,10 @@ func (m *Recovery) CloneVT() *Recovery {
 	}
 	r := new(Recovery)
 	r.Epoch = m.Epoch
-	r.HorizonUnixMs = m.HorizonUnixMs
 	r.IsConfirmed = m.IsConfirmed
+	r.FirstIndex = m.FirstIndex
+	r.ReplicaSequence = m.ReplicaSequence
+	r.ImportId = m.ImportId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -939,10 +941,16 @@ func (this *Recovery) EqualVT(that *Recovery) bool {
 	if this.Epoch != that.Epoch {
 		return false
 	}
-	if this.HorizonUnixMs != that.HorizonUnixMs {
+	if this.IsConfirmed != that.IsConfirmed {
 		return false
 	}
-	if this.IsConfirmed != that.IsConfirmed {
+	if this.FirstIndex != that.FirstIndex {
+		return false
+	}
+	if this.ReplicaSequence != that.ReplicaSequence {
+		return false
+	}
+	if this.ImportId != that.ImportId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2100,6 +2108,22 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ImportId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ImportId))
+		i--
+		dAtA[i] = 0x31
+	}
+	if m.ReplicaSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaSequence))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.FirstIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstIndex))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsConfirmed {
 		i--
 		if m.IsConfirmed {
@@ -2109,11 +2133,6 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x18
-	}
-	if m.HorizonUnixMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HorizonUnixMs))
-		i--
-		dAtA[i] = 0x10
 	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
@@ -3132,11 +3151,17 @@ func (m *Recovery) SizeVT() (n int) {
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
-	if m.HorizonUnixMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.HorizonUnixMs))
-	}
 	if m.IsConfirmed {
 		n += 2
+	}
+	if m.FirstIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstIndex))
+	}
+	if m.ReplicaSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaSequence))
+	}
+	if m.ImportId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5621,25 +5646,6 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HorizonUnixMs", wireType)
-			}
-			m.HorizonUnixMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HorizonUnixMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsConfirmed", wireType)
@@ -5660,6 +5666,54 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsConfirmed = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstIndex", wireType)
+			}
+			m.FirstIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaSequence", wireType)
+			}
+			m.ReplicaSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaSequence |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportId", wireType)
+			}
+			m.ImportId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ImportId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

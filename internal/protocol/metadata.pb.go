@@ -1249,8 +1249,10 @@ func (x *GetVerdictsRequest) GetDiskStoreId() uint64 {
 type GetVerdictsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One Verdict per fragment; pending for the fragments of a redirected shard.
-	Verdicts      []byte      `protobuf:"bytes,1,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
-	Redirects     []*Redirect `protobuf:"bytes,2,rep,name=redirects,proto3" json:"redirects,omitempty"`
+	Verdicts  []byte      `protobuf:"bytes,1,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Redirects []*Redirect `protobuf:"bytes,2,rep,name=redirects,proto3" json:"redirects,omitempty"`
+	// As DeleteFragmentsRequest.map_epoch.
+	MapEpoch      uint64 `protobuf:"varint,3,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1297,6 +1299,13 @@ func (x *GetVerdictsResponse) GetRedirects() []*Redirect {
 		return x.Redirects
 	}
 	return nil
+}
+
+func (x *GetVerdictsResponse) GetMapEpoch() uint64 {
+	if x != nil {
+		return x.MapEpoch
+	}
+	return 0
 }
 
 // ReportFragmentsRequest is a hint that fragments of one shard are missing or
@@ -1851,10 +1860,11 @@ const file_metadata_proto_rawDesc = "" +
 	"\x12GetVerdictsRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12!\n" +
 	"\ffragment_ids\x18\x02 \x01(\fR\vfragmentIds\x12\"\n" +
-	"\rdisk_store_id\x18\x03 \x01(\x06R\vdiskStoreId\"b\n" +
+	"\rdisk_store_id\x18\x03 \x01(\x06R\vdiskStoreId\"\x7f\n" +
 	"\x13GetVerdictsResponse\x12\x1a\n" +
 	"\bverdicts\x18\x01 \x01(\fR\bverdicts\x12/\n" +
-	"\tredirects\x18\x02 \x03(\v2\x11.cpstore.RedirectR\tredirects\"T\n" +
+	"\tredirects\x18\x02 \x03(\v2\x11.cpstore.RedirectR\tredirects\x12\x1b\n" +
+	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\"T\n" +
 	"\x16ReportFragmentsRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12!\n" +
 	"\ffragment_ids\x18\x02 \x01(\fR\vfragmentIds\"?\n" +

@@ -432,6 +432,7 @@ func (m *GetVerdictsResponse) CloneVT() *GetVerdictsResponse {
 		return (*GetVerdictsResponse)(nil)
 	}
 	r := new(GetVerdictsResponse)
+	r.MapEpoch = m.MapEpoch
 	if rhs := m.Verdicts; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1266,6 +1267,9 @@ func (this *GetVerdictsResponse) EqualVT(that *GetVerdictsResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.MapEpoch != that.MapEpoch {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2668,6 +2672,11 @@ func (m *GetVerdictsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MapEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapEpoch))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Redirects) > 0 {
 		for iNdEx := len(m.Redirects) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Redirects[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3549,6 +3558,9 @@ func (m *GetVerdictsResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MapEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6552,6 +6564,25 @@ func (m *GetVerdictsResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapEpoch", wireType)
+			}
+			m.MapEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

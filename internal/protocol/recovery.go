@@ -1,6 +1,12 @@
 package protocol
 
+// indexesPerTerm derives a generation's first Raft term from its first index, so both exceed all earlier ones.
+const indexesPerTerm = 1 << 20
+
 // HasUnconfirmedRecovery reports whether the group, which may be nil, awaits the operator's confirmation of a recovery.
 func (g *Group) HasUnconfirmedRecovery() bool {
 	return g.GetRecovery() != nil && !g.Recovery.IsConfirmed
 }
+
+// GetFirstTerm returns the Raft term of the entry at first_index. r may be nil.
+func (r *Recovery) GetFirstTerm() uint64 { return r.GetFirstIndex() / indexesPerTerm }

@@ -37,25 +37,29 @@ const (
 	Method_LIST_FRAGMENTS    Method = 7
 	Method_COPY_FRAGMENTS    Method = 160
 	// Shard leaders.
-	Method_PROPOSE          Method = 20 // Returns CommandResult.
-	Method_LOOKUP           Method = 21
-	Method_LIST_OBJECTS     Method = 22
-	Method_LIST_UPLOADS     Method = 23
-	Method_LIST_PARTS       Method = 24
-	Method_GET_OUTCOME      Method = 25 // Returns Outcome.
-	Method_GET_VERDICTS     Method = 26
-	Method_REPORT_FRAGMENTS Method = 27
-	Method_CHECK_SHARD      Method = 28
-	Method_FORWARD_LOOKUPS  Method = 29
-	Method_COMPARE_DIGESTS  Method = 34
-	Method_WATCH_OBJECTS    Method = 37
-	Method_GET_BUCKET_USAGE Method = 96
-	Method_LIST_VERSIONS    Method = 125 // Takes ListObjectsRequest; returns ListObjectsResponse.
+	Method_PROPOSE               Method = 20 // Returns CommandResult.
+	Method_LOOKUP                Method = 21
+	Method_LIST_OBJECTS          Method = 22
+	Method_LIST_UPLOADS          Method = 23
+	Method_LIST_PARTS            Method = 24
+	Method_GET_OUTCOME           Method = 25 // Returns Outcome.
+	Method_GET_VERDICTS          Method = 26
+	Method_REPORT_FRAGMENTS      Method = 27
+	Method_CHECK_SHARD           Method = 28
+	Method_LIST_NONEMPTY_BUCKETS Method = 116
+	Method_FORWARD_LOOKUPS       Method = 29
+	Method_COMPARE_DIGESTS       Method = 34
+	Method_WATCH_OBJECTS         Method = 37
+	Method_GET_BUCKET_USAGE      Method = 96
+	Method_LIST_VERSIONS         Method = 125 // Takes ListObjectsRequest; returns ListObjectsResponse.
 	// Every metadata server.
 	Method_WATCH_MAP          Method = 40 // Returns ClusterMap.
 	Method_RAFT_MESSAGES      Method = 41 // One-way; the payload is a multiraft batch.
 	Method_RAFT_SNAPSHOT      Method = 42 // The payload is a multiraft snapshot chunk.
 	Method_GET_GENESIS        Method = 43
+	Method_GET_REPLICAS       Method = 110 // Takes Empty.
+	Method_IMPORT_ENTRIES     Method = 111 // Takes ReplicaRequest; the payload holds log entries from a backup.
+	Method_ACTIVATE_REPLICA   Method = 112 // Takes ReplicaRequest.
 	Method_COPY_READ_SESSIONS Method = 47
 	Method_GET_REQUEST_RATE   Method = 48
 	// The leader of a shard or of the control group.
@@ -63,8 +67,10 @@ const (
 	Method_READ_BACKUP_SNAPSHOT Method = 141
 	Method_REPORT_BACKUP        Method = 142 // Shards only.
 	// Every node.
-	Method_GET_WITNESS   Method = 50
-	Method_GET_HEARTBEAT Method = 51 // Takes Empty; returns HeartbeatRequest.
+	Method_GET_WITNESS    Method = 50
+	Method_GET_CACHED_MAP Method = 113 // Takes Empty.
+	Method_INSTALL_MAP    Method = 114
+	Method_GET_HEARTBEAT  Method = 51 // Takes Empty; returns HeartbeatRequest.
 	// The control group's leader.
 	Method_GET_MAP          Method = 60 // Linearizable; returns ClusterMap.
 	Method_REGISTER_NODE    Method = 61
@@ -76,12 +82,13 @@ const (
 	Method_DRAIN_NODE       Method = 67
 	Method_DRAIN_DISK       Method = 68
 	Method_UPDATE_SETTINGS  Method = 69
-	Method_GET_STATUS       Method = 70 // Takes Empty; returns ClusterStatus.
-	Method_CONFIRM_RECOVERY Method = 75 // Returns MapChange.
-	Method_SET_MAINTENANCE  Method = 76 // Returns MapChange.
-	Method_FORGET_MOUNT     Method = 79 // Returns MapChange.
-	Method_UPDATE_BUCKET    Method = 90 // Returns MapChange.
-	Method_CANCEL_DRAIN     Method = 81 // Returns MapChange.
+	Method_GET_STATUS       Method = 70  // Takes Empty; returns ClusterStatus.
+	Method_RECOVER_GROUPS   Method = 115 // Returns MapChange.
+	Method_CONFIRM_RECOVERY Method = 75  // Returns MapChange.
+	Method_SET_MAINTENANCE  Method = 76  // Returns MapChange.
+	Method_FORGET_MOUNT     Method = 79  // Returns MapChange.
+	Method_UPDATE_BUCKET    Method = 90  // Returns MapChange.
+	Method_CANCEL_DRAIN     Method = 81  // Returns MapChange.
 	Method_REPORT_ACTIVITY  Method = 95
 )
 
@@ -106,6 +113,7 @@ var (
 		26:  "GET_VERDICTS",
 		27:  "REPORT_FRAGMENTS",
 		28:  "CHECK_SHARD",
+		116: "LIST_NONEMPTY_BUCKETS",
 		29:  "FORWARD_LOOKUPS",
 		34:  "COMPARE_DIGESTS",
 		37:  "WATCH_OBJECTS",
@@ -115,12 +123,17 @@ var (
 		41:  "RAFT_MESSAGES",
 		42:  "RAFT_SNAPSHOT",
 		43:  "GET_GENESIS",
+		110: "GET_REPLICAS",
+		111: "IMPORT_ENTRIES",
+		112: "ACTIVATE_REPLICA",
 		47:  "COPY_READ_SESSIONS",
 		48:  "GET_REQUEST_RATE",
 		140: "READ_BACKUP_LOG",
 		141: "READ_BACKUP_SNAPSHOT",
 		142: "REPORT_BACKUP",
 		50:  "GET_WITNESS",
+		113: "GET_CACHED_MAP",
+		114: "INSTALL_MAP",
 		51:  "GET_HEARTBEAT",
 		60:  "GET_MAP",
 		61:  "REGISTER_NODE",
@@ -133,6 +146,7 @@ var (
 		68:  "DRAIN_DISK",
 		69:  "UPDATE_SETTINGS",
 		70:  "GET_STATUS",
+		115: "RECOVER_GROUPS",
 		75:  "CONFIRM_RECOVERY",
 		76:  "SET_MAINTENANCE",
 		79:  "FORGET_MOUNT",
@@ -141,57 +155,64 @@ var (
 		95:  "REPORT_ACTIVITY",
 	}
 	Method_value = map[string]int32{
-		"METHOD_UNSPECIFIED":   0,
-		"WRITE_FRAGMENT":       1,
-		"READ_FRAGMENT":        2,
-		"DELETE_FRAGMENTS":     3,
-		"CHECK_FRAGMENTS":      4,
-		"REBUILD_FRAGMENTS":    5,
-		"COUNT_ORPHANS":        6,
-		"LIST_FRAGMENTS":       7,
-		"COPY_FRAGMENTS":       160,
-		"PROPOSE":              20,
-		"LOOKUP":               21,
-		"LIST_OBJECTS":         22,
-		"LIST_UPLOADS":         23,
-		"LIST_PARTS":           24,
-		"GET_OUTCOME":          25,
-		"GET_VERDICTS":         26,
-		"REPORT_FRAGMENTS":     27,
-		"CHECK_SHARD":          28,
-		"FORWARD_LOOKUPS":      29,
-		"COMPARE_DIGESTS":      34,
-		"WATCH_OBJECTS":        37,
-		"GET_BUCKET_USAGE":     96,
-		"LIST_VERSIONS":        125,
-		"WATCH_MAP":            40,
-		"RAFT_MESSAGES":        41,
-		"RAFT_SNAPSHOT":        42,
-		"GET_GENESIS":          43,
-		"COPY_READ_SESSIONS":   47,
-		"GET_REQUEST_RATE":     48,
-		"READ_BACKUP_LOG":      140,
-		"READ_BACKUP_SNAPSHOT": 141,
-		"REPORT_BACKUP":        142,
-		"GET_WITNESS":          50,
-		"GET_HEARTBEAT":        51,
-		"GET_MAP":              60,
-		"REGISTER_NODE":        61,
-		"HEARTBEAT":            62,
-		"CREATE_BUCKET":        63,
-		"DELETE_BUCKET":        64,
-		"CREATE_KEY":           65,
-		"REVOKE_KEY":           66,
-		"DRAIN_NODE":           67,
-		"DRAIN_DISK":           68,
-		"UPDATE_SETTINGS":      69,
-		"GET_STATUS":           70,
-		"CONFIRM_RECOVERY":     75,
-		"SET_MAINTENANCE":      76,
-		"FORGET_MOUNT":         79,
-		"UPDATE_BUCKET":        90,
-		"CANCEL_DRAIN":         81,
-		"REPORT_ACTIVITY":      95,
+		"METHOD_UNSPECIFIED":    0,
+		"WRITE_FRAGMENT":        1,
+		"READ_FRAGMENT":         2,
+		"DELETE_FRAGMENTS":      3,
+		"CHECK_FRAGMENTS":       4,
+		"REBUILD_FRAGMENTS":     5,
+		"COUNT_ORPHANS":         6,
+		"LIST_FRAGMENTS":        7,
+		"COPY_FRAGMENTS":        160,
+		"PROPOSE":               20,
+		"LOOKUP":                21,
+		"LIST_OBJECTS":          22,
+		"LIST_UPLOADS":          23,
+		"LIST_PARTS":            24,
+		"GET_OUTCOME":           25,
+		"GET_VERDICTS":          26,
+		"REPORT_FRAGMENTS":      27,
+		"CHECK_SHARD":           28,
+		"LIST_NONEMPTY_BUCKETS": 116,
+		"FORWARD_LOOKUPS":       29,
+		"COMPARE_DIGESTS":       34,
+		"WATCH_OBJECTS":         37,
+		"GET_BUCKET_USAGE":      96,
+		"LIST_VERSIONS":         125,
+		"WATCH_MAP":             40,
+		"RAFT_MESSAGES":         41,
+		"RAFT_SNAPSHOT":         42,
+		"GET_GENESIS":           43,
+		"GET_REPLICAS":          110,
+		"IMPORT_ENTRIES":        111,
+		"ACTIVATE_REPLICA":      112,
+		"COPY_READ_SESSIONS":    47,
+		"GET_REQUEST_RATE":      48,
+		"READ_BACKUP_LOG":       140,
+		"READ_BACKUP_SNAPSHOT":  141,
+		"REPORT_BACKUP":         142,
+		"GET_WITNESS":           50,
+		"GET_CACHED_MAP":        113,
+		"INSTALL_MAP":           114,
+		"GET_HEARTBEAT":         51,
+		"GET_MAP":               60,
+		"REGISTER_NODE":         61,
+		"HEARTBEAT":             62,
+		"CREATE_BUCKET":         63,
+		"DELETE_BUCKET":         64,
+		"CREATE_KEY":            65,
+		"REVOKE_KEY":            66,
+		"DRAIN_NODE":            67,
+		"DRAIN_DISK":            68,
+		"UPDATE_SETTINGS":       69,
+		"GET_STATUS":            70,
+		"RECOVER_GROUPS":        115,
+		"CONFIRM_RECOVERY":      75,
+		"SET_MAINTENANCE":       76,
+		"FORGET_MOUNT":          79,
+		"UPDATE_BUCKET":         90,
+		"CANCEL_DRAIN":          81,
+		"REPORT_ACTIVITY":       95,
 	}
 )
 
@@ -749,7 +770,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x0eaccepts_timing\x18\b \x01(\bR\racceptsTiming\"9\n" +
 	"\x06Caller\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress*\xd0\a\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress*\xe0\b\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -770,7 +791,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\vGET_OUTCOME\x10\x19\x12\x10\n" +
 	"\fGET_VERDICTS\x10\x1a\x12\x14\n" +
 	"\x10REPORT_FRAGMENTS\x10\x1b\x12\x0f\n" +
-	"\vCHECK_SHARD\x10\x1c\x12\x13\n" +
+	"\vCHECK_SHARD\x10\x1c\x12\x19\n" +
+	"\x15LIST_NONEMPTY_BUCKETS\x10t\x12\x13\n" +
 	"\x0fFORWARD_LOOKUPS\x10\x1d\x12\x13\n" +
 	"\x0fCOMPARE_DIGESTS\x10\"\x12\x11\n" +
 	"\rWATCH_OBJECTS\x10%\x12\x14\n" +
@@ -779,13 +801,18 @@ const file_rpc_proto_rawDesc = "" +
 	"\tWATCH_MAP\x10(\x12\x11\n" +
 	"\rRAFT_MESSAGES\x10)\x12\x11\n" +
 	"\rRAFT_SNAPSHOT\x10*\x12\x0f\n" +
-	"\vGET_GENESIS\x10+\x12\x16\n" +
+	"\vGET_GENESIS\x10+\x12\x10\n" +
+	"\fGET_REPLICAS\x10n\x12\x12\n" +
+	"\x0eIMPORT_ENTRIES\x10o\x12\x14\n" +
+	"\x10ACTIVATE_REPLICA\x10p\x12\x16\n" +
 	"\x12COPY_READ_SESSIONS\x10/\x12\x14\n" +
 	"\x10GET_REQUEST_RATE\x100\x12\x14\n" +
 	"\x0fREAD_BACKUP_LOG\x10\x8c\x01\x12\x19\n" +
 	"\x14READ_BACKUP_SNAPSHOT\x10\x8d\x01\x12\x12\n" +
 	"\rREPORT_BACKUP\x10\x8e\x01\x12\x0f\n" +
-	"\vGET_WITNESS\x102\x12\x11\n" +
+	"\vGET_WITNESS\x102\x12\x12\n" +
+	"\x0eGET_CACHED_MAP\x10q\x12\x0f\n" +
+	"\vINSTALL_MAP\x10r\x12\x11\n" +
 	"\rGET_HEARTBEAT\x103\x12\v\n" +
 	"\aGET_MAP\x10<\x12\x11\n" +
 	"\rREGISTER_NODE\x10=\x12\r\n" +
@@ -802,7 +829,8 @@ const file_rpc_proto_rawDesc = "" +
 	"DRAIN_DISK\x10D\x12\x13\n" +
 	"\x0fUPDATE_SETTINGS\x10E\x12\x0e\n" +
 	"\n" +
-	"GET_STATUS\x10F\x12\x14\n" +
+	"GET_STATUS\x10F\x12\x12\n" +
+	"\x0eRECOVER_GROUPS\x10s\x12\x14\n" +
 	"\x10CONFIRM_RECOVERY\x10K\x12\x13\n" +
 	"\x0fSET_MAINTENANCE\x10L\x12\x10\n" +
 	"\fFORGET_MOUNT\x10O\x12\x11\n" +

@@ -293,7 +293,9 @@ type DeleteFragmentsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	DiskId DiskID                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// Concatenated fragment IDs.
-	FragmentIds   []byte `protobuf:"bytes,2,opt,name=fragment_ids,json=fragmentIds,proto3" json:"fragment_ids,omitempty"`
+	FragmentIds []byte `protobuf:"bytes,2,opt,name=fragment_ids,json=fragmentIds,proto3" json:"fragment_ids,omitempty"`
+	// The epoch of the sender's map. v0.2.0 sends 0.
+	MapEpoch      uint64 `protobuf:"varint,3,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +342,13 @@ func (x *DeleteFragmentsRequest) GetFragmentIds() []byte {
 		return x.FragmentIds
 	}
 	return nil
+}
+
+func (x *DeleteFragmentsRequest) GetMapEpoch() uint64 {
+	if x != nil {
+		return x.MapEpoch
+	}
+	return 0
 }
 
 type CheckFragmentsRequest struct {
@@ -1004,10 +1013,11 @@ const file_storage_proto_rawDesc = "" +
 	"copy_count\x18\x02 \x01(\rR\tcopyCount\x12\x1f\n" +
 	"\vis_redirect\x18\x03 \x01(\bR\n" +
 	"isRedirect\x12!\n" +
-	"\fqueue_length\x18< \x01(\rR\vqueueLength\"T\n" +
+	"\fqueue_length\x18< \x01(\rR\vqueueLength\"q\n" +
 	"\x16DeleteFragmentsRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12!\n" +
-	"\ffragment_ids\x18\x02 \x01(\fR\vfragmentIds\"t\n" +
+	"\ffragment_ids\x18\x02 \x01(\fR\vfragmentIds\x12\x1b\n" +
+	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\"t\n" +
 	"\x15CheckFragmentsRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12!\n" +
 	"\ffragment_ids\x18\x02 \x01(\fR\vfragmentIds\x12\x1f\n" +

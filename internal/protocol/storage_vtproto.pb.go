@@ -108,6 +108,7 @@ func (m *DeleteFragmentsRequest) CloneVT() *DeleteFragmentsRequest {
 	}
 	r := new(DeleteFragmentsRequest)
 	r.DiskId = m.DiskId
+	r.MapEpoch = m.MapEpoch
 	if rhs := m.FragmentIds; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -497,6 +498,9 @@ func (this *DeleteFragmentsRequest) EqualVT(that *DeleteFragmentsRequest) bool {
 		return false
 	}
 	if string(this.FragmentIds) != string(that.FragmentIds) {
+		return false
+	}
+	if this.MapEpoch != that.MapEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1074,6 +1078,11 @@ func (m *DeleteFragmentsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MapEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapEpoch))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.FragmentIds) > 0 {
 		i -= len(m.FragmentIds)
@@ -1787,6 +1796,9 @@ func (m *DeleteFragmentsRequest) SizeVT() (n int) {
 	l = len(m.FragmentIds)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MapEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2650,6 +2662,25 @@ func (m *DeleteFragmentsRequest) UnmarshalVT(dAtA []byte) error {
 				m.FragmentIds = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapEpoch", wireType)
+			}
+			m.MapEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -79,7 +79,7 @@ func (c *collector) run(ctx context.Context) {
 			return
 		}
 		roundStartTime = time.Now()
-		if view.MayBeRecoveredSince(knownEpoch) {
+		if view.HasRecoveryAfter(knownEpoch) {
 			// The recovered shards may have lost the commits of confirmed fragments.
 			c.restartPasses()
 		}

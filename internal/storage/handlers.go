@@ -197,6 +197,10 @@ func (s *Server) deleteFragments(
 	if err != nil {
 		return nil, err
 	}
+	err = s.options.Router.View().CheckDeletionEpoch(request.MapEpoch)
+	if err != nil {
+		return nil, err
+	}
 	return nil, d.store.Delete(ids)
 }
 

@@ -83,6 +83,9 @@ func (q *verdictQuery) fetchFromServer(
 			Message:  &protocol.GetVerdictsRequest{DiskId: q.diskID, DiskStoreId: q.storeID, FragmentIds: protocol.EncodeFragmentIDs(ids)},
 			Response: &response,
 		})
+		if err == nil {
+			err = q.router.View().CheckDeletionEpoch(response.MapEpoch)
+		}
 		if err != nil {
 			return nil, err
 		}

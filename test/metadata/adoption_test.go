@@ -70,15 +70,14 @@ func TestRecoveryAdoptsFragmentsOnServersAddedSinceTheCopy(t *testing.T) {
 		lateNodes := added[1:4]
 		powerOffNodes(lateNodes)
 
-		f.restoreMetadata(backup, "storage-1", "storage-2", "storage-3", "storage-4", "storage-5")
+		f.restoreMetadata(backup)
 		time.Sleep(time.Minute)
-		require.Positive(t, f.refreshView().Group(0).Recovery.HorizonUnixMs)
 		require.NotZero(t, f.runClusterCheck().UnreadableObjectCount)
 		require.ErrorContains(t, f.confirmRecovery(false), "the recovery is incomplete")
 		f.startNodes(lateNodes...)
 		time.Sleep(10 * time.Second)
 		f.requireContents()
-		f.retireStorageNodes(1, 2, 3, 4, 5)
+		f.waitForHealthyStatus()
 		require.NoError(t, f.confirmRecovery(false))
 		f.requireReclaimed()
 	})
@@ -91,16 +90,16 @@ func TestRecoveryCopiesMovedFragmentsFromDrainingDisks(t *testing.T) {
 		holders := f.addStorageNodes(3)
 		backup := f.copyMetadata()
 		f.retireStorageNodes(1, 2, 3)
+		f.addStorageNodes(3)
 		powerOffNodes(holders)
 
-		f.restoreMetadata(backup, "storage-1", "storage-2", "storage-3")
-		f.addStorageNodes(3)
+		f.restoreMetadata(backup)
 		for _, holder := range holders {
 			require.NoError(t, admin.DrainNode(t.Context(), f.router, holder.Config.Name))
 		}
 		time.Sleep(30 * time.Second)
 		f.startNodes(holders...)
-		f.retireStorageNodes(1, 2, 3)
+		f.waitForHealthyStatus()
 		require.NoError(t, f.confirmRecovery(false))
 		f.requireReclaimed()
 	})
@@ -116,13 +115,21 @@ func TestRecoveryAdoptsNoCorruptFragment(t *testing.T) {
 		f.waitForHealthyStatus()
 		f.GetNode(originalNames[0]).Kill()
 		require.True(t, holder.FlipBit(f.contents["key-0"][:64]))
+		// Without two more fragments, repair cannot rebuild the missing one.
+		others := []*simcluster.Node{f.GetNode(originalNames[1]), f.GetNode(originalNames[2])}
+		powerOffNodes(others)
 
 		f.restoreMetadata(backup)
 		time.Sleep(time.Minute)
 		require.Equal(t, originalNames, f.listStripeNodes("key-0"))
-		require.ErrorContains(t, f.confirmRecovery(false), "1 degraded and 0 unreadable")
+		require.ErrorContains(t, f.confirmRecovery(false), "1 degraded and 1 unreadable")
 		require.NoError(t, f.confirmRecovery(true))
-		f.requireContents()
+
+		// A later leader must still find the stripe's reference to the removed disk.
+		powerOffNodes(f.listMetadataNodes())
+		f.startNodes(slices.Concat(f.listMetadataNodes(), others)...)
+		f.WaitUntilReady()
+		f.requireReclaimed()
 	})
 }
 

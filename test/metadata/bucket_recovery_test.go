@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
@@ -79,30 +82,17 @@ func TestPrunedBucketKeepsItsOutcomesAcrossRecoveries(t *testing.T) {
 		bucketID := f.refreshView().BucketByName(bucketName).Id
 		f.requireOutcomeAfterRecreation(func() {
 			f.pruneTombstone(bucketID)
-			// After a power loss, the first recovery finds the archive only in the log. The second finds it in rows.
 			for range 2 {
-				time.Sleep(5 * time.Second)
-				survivor := f.listMetadataNodes()[0]
-				survivor.PowerOff()
-				backup := survivor.GetFileSystem().Clone()
-				require.NoError(t, backup.RemoveAll(simcluster.DataDirectory+"/before-recovery"))
-				f.restoreMetadata(backup)
+				f.restoreMetadata(f.copyMetadata())
 			}
 		})
 	})
 }
 
 func TestOldShardCopyExposesNoObjectInRecreatedBucket(t *testing.T) {
-	configure := func(options *simcluster.Options) { options.MetadataCount = 4 }
-	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.putFullStripes("old-", 30)
-		nodes := f.listMetadataNodes()
-		var oldCopies []*filesystem.Memory
-		for _, source := range nodes[1:] {
-			require.NoError(t, source.Shutdown())
-			oldCopies = append(oldCopies, source.GetFileSystem().Clone())
-			f.startNodes(source)
-		}
+		backup := f.copyMetadata()
 		oldKeys := slices.Collect(maps.Keys(f.contents))
 		for _, key := range oldKeys {
 			_, err := f.store.Delete(t.Context(), bucketName, key, client.DeleteOptions{})
@@ -113,13 +103,8 @@ func TestOldShardCopyExposesNoObjectInRecreatedBucket(t *testing.T) {
 		require.NoError(t, f.store.CreateBucket(t.Context(), bucketName, client.BucketOptions{}))
 		time.Sleep(30 * time.Second)
 
-		// The survivor has the new map, but no replica of some shards.
-		powerOffNodes(nodes)
-		for index, oldCopy := range oldCopies {
-			nodes[index+1].ReplaceDisk(oldCopy)
-		}
-		require.NoError(t, f.recoverMetadata(nodes[0], nodes[1:]...))
-		f.startNodes(nodes...)
+		// The storage servers have the new map.
+		f.restoreMetadata(backup)
 
 		for _, key := range oldKeys {
 			_, err := f.store.Stat(t.Context(), bucketName, key)
@@ -131,10 +116,63 @@ func TestOldShardCopyExposesNoObjectInRecreatedBucket(t *testing.T) {
 	})
 }
 
+func TestOldShardCopyRepeatsTheDeletionOfABucket(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObject("old", stripedSize)
+		backup := f.copyMetadata()
+		_, err := f.store.Delete(t.Context(), bucketName, "old", client.DeleteOptions{})
+		require.NoError(t, err)
+		require.NoError(t, f.store.DeleteBucket(t.Context(), bucketName))
+		time.Sleep(time.Second)
+
+		f.restoreMetadata(backup)
+		require.Nil(t, f.refreshView().BucketByName(bucketName))
+		require.NoError(t, f.store.CreateBucket(t.Context(), bucketName, client.BucketOptions{}))
+		_, err = f.store.Stat(t.Context(), bucketName, "old")
+		require.ErrorIs(t, err, client.ErrNotFound)
+	})
+}
+
+// The shards' copies are newer than every surviving map: they reference a bucket and a disk that it lacks.
+func TestShardsThatAreNewerThanTheRecoveredMapKeepTheirObjects(t *testing.T) {
+	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+		backupDisk := filesystem.NewMemory()
+		oldControlCopy := f.updateBackup(backupDisk).Groups[protocol.ControlGroupID]
+		f.addStorageNodes(3)
+		f.putFullStripes("key-", 20)
+		require.NoError(t, f.store.CreateBucket(t.Context(), "late", client.BucketOptions{}))
+		_, err := f.store.Put(t.Context(), "late", "key", strings.NewReader("content"), client.PutOptions{})
+		require.NoError(t, err)
+		lateName := fmt.Sprint("recovered-", f.refreshView().BucketByName("late").Id)
+		backup := f.updateBackup(backupDisk)
+		backup.Groups[protocol.ControlGroupID] = oldControlCopy
+
+		powerOffNodes(f.listMetadataNodes())
+		options := f.newRecoveryOptions(backup)
+		for _, node := range f.ListNodes(config.RoleStorage) {
+			node.Kill()
+			require.NoError(t, node.GetFileSystem().RemoveAll(simcluster.DataDirectory+"/agent"))
+			f.startNodes(node)
+			options.Addresses = append(options.Addresses, node.Config.Address)
+		}
+		f.emptyNodes(f.listMetadataNodes()...)
+		time.Sleep(5 * time.Second)
+		require.NoError(t, recovery.RecoverGroups(t.Context(), options))
+		outcome, err := f.store.Delete(t.Context(), lateName, "key", client.DeleteOptions{})
+		require.NoError(t, err)
+		require.NotZero(t, outcome.PreviousVersion)
+		f.WaitUntilReady()
+		f.waitForHealthyStatus()
+		require.NoError(t, f.confirmRecovery(false))
+		f.requireReclaimed()
+	})
+}
+
 func TestRecoveryKeepsMapChangeThatIsOnlyInTheLog(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.waitForPreferredLeaders()
 		survivor := f.listOtherMetadataNodes(f.GetLeader(protocol.ControlGroupID))[0]
+		f.separateHosts(listHostNames(f.listMetadataNodes()...), listHostNames(f.ListNodes(config.RoleStorage)...))
 		// The survivor loses power before it receives the commit index.
 		for _, sender := range f.listOtherMetadataNodes(survivor) {
 			f.Network.SetDelay(sender.Config.Name, survivor.Config.Name, 20*time.Millisecond)
@@ -143,7 +181,10 @@ func TestRecoveryKeepsMapChangeThatIsOnlyInTheLog(t *testing.T) {
 		require.NoError(t, f.store.CreateBucket(t.Context(), "last", client.BucketOptions{}))
 		powerOffNodes(f.listMetadataNodes())
 
-		f.restoreMetadata(survivor.GetFileSystem().Clone())
+		f.Network.Heal()
+		f.startNodes(survivor)
+		require.NoError(t, f.recoverGroups(nil))
+		require.NotNil(t, f.refreshView().BucketByName("last"))
 		_, err := f.store.Stat(t.Context(), "last", "key")
 		require.ErrorIs(t, err, client.ErrNotFound)
 		require.NotErrorIs(t, err, client.ErrBucketNotFound)

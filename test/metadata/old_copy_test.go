@@ -2,16 +2,14 @@ package metadata_test
 
 import (
 	"fmt"
-	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/node"
+	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -20,31 +18,6 @@ func (f *fixture) putFullStripes(prefix string, objectCount int) {
 	for index := range objectCount {
 		f.putObject(fmt.Sprint(prefix, index), 200_000)
 	}
-}
-
-// copyMetadata returns a copy of the first metadata server's disk, taken while the server is stopped.
-func (f *fixture) copyMetadata() *filesystem.Memory {
-	time.Sleep(30 * time.Second)
-	source := f.listMetadataNodes()[0]
-	require.NoError(f.t, source.Shutdown())
-	backup := source.GetFileSystem().Clone()
-	require.NoError(f.t, backup.RemoveAll(simcluster.DataDirectory+"/before-recovery"))
-	f.startNodes(source)
-	return backup
-}
-
-// restoreMetadata empties every metadata server, recovers the first one from backup, and starts them.
-func (f *fixture) restoreMetadata(backup *filesystem.Memory, retiredNames ...string) {
-	require.NoError(f.t, f.store.Close())
-	nodes := f.listMetadataNodes()
-	for _, lost := range nodes {
-		lost.ReplaceDisk(filesystem.NewMemory())
-	}
-	nodes[0].ReplaceDisk(backup.Clone())
-	environment := node.Environment{FS: nodes[0].GetFileSystem(), Logger: slog.New(slog.DiscardHandler)}
-	require.NoError(f.t, node.RecoverMetadata(f.t.Context(), nodes[0].Config, nil, environment, retiredNames...))
-	f.startNodes(nodes...)
-	f.store = f.NewClient("client")
 }
 
 func (f *fixture) waitForHealthyStatus() *admin.Status {
@@ -103,20 +76,15 @@ func TestRecoveryFromOldCopyReturnsUnreplacedObjects(t *testing.T) {
 func TestRecoveryAfterEveryStorageServerOfTheCopyWasRetired(t *testing.T) {
 	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
 		f.putFullStripes("key-", 5)
-		var retiredNames []string
-		for _, retired := range f.ListNodes(config.RoleStorage) {
-			retiredNames = append(retiredNames, retired.Config.Name)
-		}
 		backup := f.copyMetadata()
-		f.addStorageNodes(6)
+		added := f.addStorageNodes(6)
 		f.retireStorageNodes(1, 2, 3, 4, 5, 6)
 
-		for name, expectedMessage := range map[string]string{"absent": "does not list", "metadata-1": "holds"} {
-			environment := node.Environment{FS: backup.Clone(), Logger: slog.New(slog.DiscardHandler)}
-			err := node.RecoverMetadata(t.Context(), f.GetNode("metadata-1").Config, nil, environment, name)
-			require.ErrorContains(t, err, expectedMessage)
-		}
-		f.restoreMetadata(backup, retiredNames...)
+		f.emptyNodes(f.listMetadataNodes()...)
+		require.ErrorContains(t, f.recoverGroups(backup), "--node")
+		options := f.newRecoveryOptions(backup)
+		options.Addresses = append(options.Addresses, added[0].Config.Address)
+		require.NoError(t, recovery.RecoverGroups(t.Context(), options))
 		time.Sleep(time.Minute)
 		f.requireContents()
 
@@ -151,45 +119,39 @@ func TestSecondRecoveryFromSameCopy(t *testing.T) {
 	})
 }
 
-func TestSecondRecoveryWithClockBehindIsQuarantined(t *testing.T) {
+func TestSecondRecoveryWithClockBehindRepeatsNoVersion(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		backup := f.copyMetadata()
-		firstRecoveryTime := time.Now()
 		f.restoreMetadata(backup)
-		f.WaitUntilReady()
+		lost := f.putObject("latest", 16)
 
-		nodes := f.listMetadataNodes()
-		for _, lost := range nodes {
-			lost.ReplaceDisk(filesystem.NewMemory())
-		}
-		nodes[0].ReplaceDisk(backup)
-		require.NoError(t, node.RecoverMetadata(t.Context(), nodes[0].Config, nil, node.Environment{
-			FS: backup, Logger: slog.New(slog.DiscardHandler), WallClock: func() time.Time { return firstRecoveryTime },
-		}))
-		f.startNodes(nodes...)
-		time.Sleep(30 * time.Second)
-		require.True(t, hasQuarantine(nodes[0]))
+		f.emptyNodes(f.listMetadataNodes()...)
+		options := f.newRecoveryOptions(backup)
+		options.WallClock = func() time.Time { return time.Now().Add(-24 * time.Hour) }
+		require.NoError(t, recovery.RecoverGroups(t.Context(), options))
+		require.Greater(t, f.putObject("latest", 16).Version, lost.Version+(1<<39))
 	})
 }
 
 func TestRecoveryPrefersReplicasThatDescendFromAnEarlierRecovery(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		nodes := f.listMetadataNodes()
-		// Each election raises the terms in the copy.
+		nodes[0].PowerOff()
+		// Each election raises the terms of the replicas that are then thought lost.
 		for range 5 {
-			powerOffNodes(nodes)
-			f.startNodes(nodes...)
+			f.startNodes(nodes[1:]...)
 			f.putObjects()
+			powerOffNodes(nodes[1:])
 		}
-		backup := f.copyMetadata()
-		f.restoreMetadata(backup)
-		f.WaitUntilReady()
+		f.startNodes(nodes[0])
+		require.NoError(t, f.recoverGroups(nil))
+		f.emptyNodes(nodes[1])
+		time.Sleep(30 * time.Second)
 		f.putObjects()
-		time.Sleep(time.Second)
-		powerOffNodes(nodes)
-		nodes[2].ReplaceDisk(backup)
-		require.NoError(t, f.recoverMetadata(nodes[1], nodes[2]))
-		f.startNodes(nodes[1])
+
+		nodes[0].PowerOff()
+		f.startNodes(nodes[2])
+		require.NoError(t, f.recoverGroups(nil))
 		f.requireContents()
 	})
 }

@@ -3,37 +3,19 @@ package metadata_test
 import (
 	"bytes"
 	"fmt"
-	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
-	"github.com/curlew-genomics/cpstore/internal/node"
+	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
-
-// recoverMetadata runs the recovery on target, with copies of the other stopped survivors' directories.
-func (f *fixture) recoverMetadata(target *simcluster.Node, others ...*simcluster.Node) error {
-	var directories []string
-	for _, other := range others {
-		directory := "/" + other.Config.Name
-		_, err := vfs.Clone(other.GetFileSystem(), target.GetFileSystem(), simcluster.DataDirectory, directory)
-		require.NoError(f.t, err)
-		directories = append(directories, directory)
-	}
-	return node.RecoverMetadata(f.t.Context(), target.Config, directories, node.Environment{FS: target.GetFileSystem(), Logger: slog.New(slog.DiscardHandler)})
-}
-
-func powerOffNodes(nodes []*simcluster.Node) {
-	for _, stopped := range nodes {
-		stopped.PowerOff()
-	}
-}
 
 func TestRecoveryFromLaggingSurvivor(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
@@ -55,12 +37,12 @@ func TestRecoveryFromLaggingSurvivor(t *testing.T) {
 		require.NoError(t, err)
 		_, err = f.store.Delete(ctx, bucketName, "deleted", client.DeleteOptions{})
 		require.NoError(t, err)
-		require.NoError(t, f.store.CreateBucket(ctx, "lost-bucket", client.BucketOptions{}))
+		require.NoError(t, f.store.CreateBucket(ctx, "late-bucket", client.BucketOptions{}))
 		time.Sleep(8 * time.Minute)
 		powerOffNodes(lostNodes)
-		oldStoreID := f.router.View().NodeByName(lostNodes[0].Config.Name).StoreId
 
-		require.NoError(t, f.recoverMetadata(survivor))
+		f.startNodes(survivor)
+		require.NoError(t, f.recoverGroups(nil))
 		survivor.PowerOff()
 		f.startNodes(survivor)
 		time.Sleep(30 * time.Second)
@@ -71,9 +53,11 @@ func TestRecoveryFromLaggingSurvivor(t *testing.T) {
 		}
 		f.startNodes(lostNodes...)
 		time.Sleep(30 * time.Second)
-		require.True(t, hasQuarantine(lostNodes[0]) && hasQuarantine(lostNodes[1]))
+		f.separateHosts([]string{"stale"}, listHostNames(survivor))
+		_, err = f.NewClient("stale").Stat(f.newContext(10*time.Second), bucketName, "replaced")
+		require.ErrorIs(t, err, client.ErrUnavailable)
 		f.Network.Heal()
-		f.waitForNewStore(lostNodes[0], oldStoreID)
+		f.WaitUntilReady()
 
 		_, err = f.readObject(f.newContext(time.Minute), "deleted")
 		require.ErrorIs(t, err, client.ErrUnreadable)
@@ -83,25 +67,83 @@ func TestRecoveryFromLaggingSurvivor(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []string{bucketName + "/deleted"}, result.UnreadableObjects)
 		require.Greater(t, f.putObject("replaced", 100).Version, lost.Version, "a version must never repeat")
-		require.Nil(t, f.refreshView().BucketByName("lost-bucket"), "a cached map must drop the records that were lost")
+		require.NotNil(t, f.refreshView().BucketByName("late-bucket"), "the storage servers had cached the bucket")
 	})
 }
 
-func TestRecoveryTakesTheNewestReplicaOfEachShard(t *testing.T) {
-	configure := func(options *simcluster.Options) { options.MetadataCount, options.Settings.ShardCount = 5, 10 }
+func TestLostWriteResolvesAsUnknown(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		kept := f.putObject("kept", 100)
+		source := f.copyMetadata()
+		lost := f.putObject("lost", 100)
+		f.restoreMetadata(source)
+
+		outcome, err := f.store.Resolve(t.Context(), bucketName, "kept", kept.WriteID)
+		require.NoError(t, err)
+		require.Equal(t, kept.Version, outcome.Version)
+		_, err = f.store.Resolve(t.Context(), bucketName, "lost", lost.WriteID)
+		require.ErrorIs(t, err, client.ErrWriteIDExpired)
+
+		options := client.PutOptions{Identity: client.Identity{WriteID: lost.WriteID}}
+		repeated, err := f.putContent("lost", f.contents["lost"], options)
+		require.NoError(t, err)
+		require.Greater(t, repeated.Version, lost.Version)
+		f.requireContents()
+	})
+}
+
+// Each lost shard takes the later of its survivor and the backup. The other groups do not change.
+func TestRecoveryChangesOnlyTheLostGroups(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.MetadataCount, options.Settings.ShardCount = 7, 14 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		source := f.copyMetadata()
+		lostNodes := f.listReplicaNodes(0)
+		expectedSources := map[protocol.GroupID]recovery.Source{}
+		for _, group := range f.refreshView().Groups() {
+			isLost := func(node *simcluster.Node) bool { return slices.Contains(lostNodes, node) }
+			survivorCount := len(slices.DeleteFunc(f.listReplicaNodes(group.Id), isLost))
+			if survivorCount < 2 {
+				expectedSources[group.Id] = []recovery.Source{recovery.SourceBackup, recovery.SourceReplica}[survivorCount]
+			}
+			if (survivorCount > 0) && (group.Id != protocol.ControlGroupID) {
+				f.putObject(f.makeKeyInShard("after-backup-", group.Id), stripedSize)
+			}
+		}
+		require.Less(t, len(expectedSources), 14)
+		time.Sleep(time.Second)
+		powerOffNodes(lostNodes)
+
+		require.ErrorContains(t, f.recoverGroups(nil), "have no replica")
+		sources := map[protocol.GroupID]recovery.Source{}
+		for _, group := range f.planRecovery(source).Groups {
+			sources[group.GroupID] = group.Source
+		}
+		require.Equal(t, expectedSources, sources)
+		require.False(t, f.router.View().HasRecoveryAfter(0), "a refusal and a dry run must change nothing")
+
+		require.NoError(t, f.recoverGroups(source))
+		for _, group := range f.refreshView().Groups() {
+			require.Equal(t, expectedSources[group.Id] != "", group.Recovery != nil, "group %d", group.Id)
+		}
+		require.Empty(t, f.planRecovery(source).Groups)
+		f.requireContents()
+		f.startNodes(lostNodes...)
+		f.waitForHealthyStatus()
+		f.requireContents()
+	})
+}
+
+func TestRecoveryTakesTheLaterOfTwoSurvivors(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.MetadataCount, options.Settings.ReplicaCount = 5, 5 }
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
 		nodes := f.listMetadataNodes()
 		nodes[0].PowerOff()
-		// With the target down, every commit is in the log of one of the other three survivors.
 		f.putObjects()
-		powerOffNodes(nodes[1:])
-		require.ErrorContains(t, f.recoverMetadata(nodes[0]), "have no replica")
-		require.NoError(t, f.recoverMetadata(nodes[0], nodes[1:4]...))
-		require.ErrorContains(t, f.recoverMetadata(nodes[0]), "earlier recovery")
-
-		nodes[4].ReplaceDisk(filesystem.NewMemory())
-		f.startNodes(nodes...)
-		f.WaitUntilReady()
+		time.Sleep(time.Second)
+		powerOffNodes(nodes[2:])
+		f.startNodes(nodes[0])
+		require.NoError(t, f.recoverGroups(nil))
 		f.requireContents()
 	})
 }

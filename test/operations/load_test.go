@@ -57,12 +57,15 @@ func (l *load) connect() {
 }
 
 // resume starts the background operations with a new client, from the present client.toml.
-func (l *load) resume() {
+func (l *load) resume() { l.resumeOnKeys(func() int { return rand.N(loadKeyCount) }) }
+
+// resumeOnKeys is resume for the key indexes that pickIndex returns.
+func (l *load) resumeOnKeys(pickIndex func() int) {
 	l.connect()
 	stopped := make(chan struct{})
 	var running sync.WaitGroup
 	running.Go(func() {
-		for assert.NoError(l.deployment.t, errors.Join(l.putObject(rand.N(loadKeyCount)), l.verifyObject(rand.N(loadKeyCount)))) {
+		for assert.NoError(l.deployment.t, errors.Join(l.putObject(pickIndex()), l.verifyObject(pickIndex()))) {
 			select {
 			case <-stopped:
 				return

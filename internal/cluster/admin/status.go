@@ -268,7 +268,7 @@ func (s *Status) addGroup(view *clustermap.View, group *protocol.GroupStatus, un
 	if report.GetIsReadOnly() {
 		s.ReadOnlyShardCount++
 	}
-	if view.Group(group.GroupId).HasUnconfirmedRecovery() {
+	if view.HasUnconfirmedRecovery(group.GroupId) {
 		s.UnconfirmedRecoveryShardCount++
 		if repair.GetIsSearching() || !isCountCurrent(group, unreachableDisksHash) {
 			s.SearchingShardCount++

@@ -49,6 +49,8 @@ type Options struct {
 	Logger *slog.Logger
 	// SysctlAdvisor, unless nil, supplies the recommendations that are logged and sent in heartbeats.
 	SysctlAdvisor rpc.SysctlAdvisor
+	// RestartNode asks for the node to be closed and started again. It must not block.
+	RestartNode func()
 }
 
 // Agent runs in every node.
@@ -83,6 +85,8 @@ func Open(options Options) (*Agent, error) {
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	if options.Server != nil {
 		rpc.Handle(options.Server, protocol.Method_GET_WITNESS, rpc.AccessNode, a.handleGetWitness)
+		rpc.Handle(options.Server, protocol.Method_GET_CACHED_MAP, rpc.AccessNode, a.handleGetCachedMap)
+		rpc.Handle(options.Server, protocol.Method_INSTALL_MAP, rpc.AccessNode, a.handleInstallMap)
 		rpc.Handle(options.Server, protocol.Method_GET_HEARTBEAT, rpc.AccessAdmin, a.getHeartbeat)
 		a.workers.Go(a.enforceRevocations)
 	}

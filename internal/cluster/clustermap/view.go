@@ -26,6 +26,8 @@ type View struct {
 	prunedEpoch    uint64
 	prunedKeyEpoch uint64
 	genesisID      uint64
+
+	shardRecoveryEpoch uint64
 }
 
 // New indexes a complete map and retains its records.
@@ -66,6 +68,7 @@ func (v *View) merge(delta *protocol.ClusterMap) *View {
 		nodeIDs:   indexNames(v.nodeIDs, delta.Nodes),
 		bucketIDs: indexNames(v.bucketIDs, delta.Buckets),
 	}
+	next.shardRecoveryEpoch = max(v.shardRecoveryEpoch, findShardRecoveryEpoch(delta.Groups))
 	if delta.Settings != nil {
 		next.settings = delta.Settings
 	}
@@ -88,16 +91,6 @@ func IsPrunable(bucket *protocol.Bucket) bool { return bucket.IsDeleted && !buck
 func PruneBuckets(buckets []*protocol.Bucket, prunedEpoch uint64) []*protocol.Bucket {
 	return slices.DeleteFunc(slices.Clone(buckets), func(bucket *protocol.Bucket) bool { return IsPrunable(bucket) && bucket.Epoch <= prunedEpoch })
 }
-
-// RecoveryEpochGap is the least by which a recovery of lost metadata raises the epoch.
-// A process may have cached records that the recovery lost, so a Delta that may span one is the complete map.
-const RecoveryEpochGap = 1 << 21
-
-// GetRecoveryEpoch returns the epoch of the last recovery, which applies to all groups, or 0.
-func (v *View) GetRecoveryEpoch() uint64 { return v.Group(0).GetRecovery().GetEpoch() }
-
-// MayBeRecoveredSince reports whether a recovery may lie between epoch and v.
-func (v *View) MayBeRecoveredSince(epoch uint64) bool { return epoch+RecoveryEpochGap/2 <= v.Epoch() }
 
 // Delta returns the records that changed after afterEpoch, secrets included; 0 gives the complete map.
 // So does an afterEpoch that precedes a dropped tombstone. The caller owns the message and its slices, but not the records.

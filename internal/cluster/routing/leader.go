@@ -137,7 +137,7 @@ func (r *Router) handleAnnouncement(address string, message []byte) {
 	}
 	for _, groupID := range announcement.LedGroupIds {
 		cache, err := r.getLeaderCache(r.ctx, groupID)
-		if err == nil {
+		if (err == nil) && !r.mayBeReplacedLeader(groupID, address) {
 			cache.announcementCount.Add(1)
 			cache.setAddress(address)
 			cache.lookupRoute.Store(nil)

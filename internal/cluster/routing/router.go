@@ -165,6 +165,7 @@ func (r *Router) Install(clusterMap *protocol.ClusterMap) {
 	view, err := previous.Apply(clusterMap)
 	if err == nil && view != previous {
 		r.view.Store(view)
+		r.forgetReplacedLeaders(view, previous.Epoch())
 		r.broadcastLocked()
 		for subscriber := range r.subscribers {
 			async.Notify(subscriber)

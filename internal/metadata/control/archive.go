@@ -53,48 +53,22 @@ func readPrunedBucket(rows pebble.Reader, name string) (*protocol.Bucket, error)
 	return findLatestBucket(row.Buckets, name), nil
 }
 
-// RecoverArchive reduces the copied rows of a control replica to the archive of recoveredMap, which becomes the
-// replica's genesis. The rows may be older or newer than that map, but must descend from the same recovery, or
-// two names could share an ID. hasSeal is as in RetireUnsealedBuckets. The caller must flush db.
-func RecoverArchive(db *pebble.DB, recoveredMap *protocol.ClusterMap, hasSeal SealChecker) error {
+// WriteRecoveredRows makes view the state of a control replica that applies no entry meanwhile. Of the replica's rows,
+// which may be absent or old, only the archive remains. The caller must flush db.
+func WriteRecoveredRows(db *pebble.DB, view *clustermap.View) error {
 	copiedMap, err := readRows(db)
 	if err != nil {
 		return err
 	}
-	view := clustermap.New(recoveredMap)
-	batch := db.NewIndexedBatch()
+	batch := db.NewBatch()
 	defer batch.Close()
 	err = errors.Join(
 		archivePrunedBuckets(batch, clustermap.New(copiedMap), view),
-		dropUnusableTombstones(batch, view, hasSeal),
 		batch.DeleteRange(multiraft.KeyPrefix(protocol.ControlGroupID), makeRowKey(rowPrunedBucket, nil), nil),
+		writeRows(batch, view.Delta(0)),
 	)
 	if err != nil {
 		return err
 	}
 	return batch.Commit(pebble.NoSync)
-}
-
-// dropUnusableTombstones deletes each archived tombstone whose ID is in view, or whose seal a shard lacks.
-func dropUnusableTombstones(batch *pebble.Batch, view *clustermap.View, hasSeal SealChecker) error {
-	iterator, err := batch.NewIter(&pebble.IterOptions{
-		LowerBound: makeRowKey(rowPrunedBucket, nil), UpperBound: makeRowKey(rowPrunedBucket+1, nil),
-	})
-	if err != nil {
-		return err
-	}
-	defer iterator.Close()
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		row := new(protocol.ClusterMap)
-		err := mergeEncodedMap(row, iterator.Value())
-		for _, tombstone := range row.Buckets {
-			if (view.Bucket(tombstone.Id) != nil) || !hasSeal(tombstone.Id, tombstone.SealGeneration) {
-				err = errors.Join(err, batch.Delete(iterator.Key(), nil))
-			}
-		}
-		if err != nil {
-			return fmt.Errorf("row %q: %w", iterator.Key(), err)
-		}
-	}
-	return iterator.Error()
 }

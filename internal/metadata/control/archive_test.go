@@ -18,10 +18,8 @@ func TestRecoveredArchiveHoldsOnlyReusableIDs(t *testing.T) {
 		stampRecords(clusterMap)
 		return clusterMap
 	}
-	const unsealedID = 2
 	prunedMap := newMap(
 		&protocol.Bucket{Id: 1, Name: "archived", IsDeleted: true},
-		&protocol.Bucket{Id: unsealedID, Name: "unsealed", IsDeleted: true},
 		&protocol.Bucket{Id: 5, Name: "id-in-use", IsDeleted: true},
 	)
 	copiedMap := newMap(
@@ -35,18 +33,19 @@ func TestRecoveredArchiveHoldsOnlyReusableIDs(t *testing.T) {
 	require.NoError(t, batch.Commit(pebble.NoSync))
 
 	recoveredMap := newMap(&protocol.Bucket{Id: 5, Name: "recovered-5"})
-	hasSeal := func(bucketID protocol.BucketID, _ uint64) bool { return bucketID != unsealedID }
-	require.NoError(t, RecoverArchive(db, recoveredMap, hasSeal))
+	require.NoError(t, WriteRecoveredRows(db, clustermap.New(recoveredMap)))
+	d := newDraft(recoveredMap)
+	d.rows = db
 
 	expectedIDs := map[string]protocol.BucketID{
-		"archived": 1, "pruned-after-copy": 3, "unsealed": 0, "id-in-use": 0, "deleted-after-copy": 0,
+		"archived": 1, "pruned-after-copy": 3, "id-in-use": 0, "deleted-after-copy": 0,
 	}
 	for name, expectedID := range expectedIDs {
-		tombstone, err := readPrunedBucket(db, name)
+		tombstone, err := d.findPredecessor(name)
 		require.NoError(t, err)
 		require.Equal(t, expectedID, tombstone.GetId(), name)
 	}
-	machine := NewStateMachine(recoveredMap, func(*protocol.ClusterMap) {})
+	machine := NewStateMachine(nil, func(*protocol.ClusterMap) {})
 	require.NoError(t, machine.Load(db))
-	require.Equal(t, recoveredMap.Buckets, machine.View().Buckets())
+	require.True(t, recoveredMap.EqualVT(machine.View().Delta(0)))
 }

@@ -245,7 +245,8 @@ func (b *balancer) chooseSurplus(members []*protocol.Replica) *protocol.Replica 
 }
 
 func (b *balancer) addReplica(group *protocol.Group, node *protocol.Node) {
-	group.Replicas = append(group.Replicas, &protocol.Replica{Id: protocol.NewReplicaID(node.Id, uint32(b.Epoch)), StoreId: node.StoreId})
+	replicaID := protocol.NewReplicaID(node.Id, b.getReplicaSequence())
+	group.Replicas = append(group.Replicas, &protocol.Replica{Id: replicaID, StoreId: node.StoreId})
 	b.replicaCounts[node.Id]++
 }
 

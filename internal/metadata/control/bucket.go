@@ -109,7 +109,12 @@ func (d *draft) findPredecessor(name string) (*protocol.Bucket, error) {
 	if pruned := findLatestBucket(d.base.Buckets, name); pruned != nil {
 		return pruned, nil
 	}
-	return readPrunedBucket(d.rows, name)
+	archived, err := readPrunedBucket(d.rows, name)
+	if findBucket(d.Buckets, archived.GetId()) != nil {
+		// A recovery has found objects under the ID, and has given it another name.
+		return nil, nil
+	}
+	return archived, err
 }
 
 // limitKnownEpoch replaces a request's known_epoch with the base epoch if it is unset or higher.

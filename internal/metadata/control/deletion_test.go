@@ -67,14 +67,9 @@ func TestDeletionIsRetriedAfterFailureButNotAfterRefusal(t *testing.T) {
 	require.False(t, isDeletionInProgress(f.Bucket(1)))
 }
 
-func TestNameGetsNewIDIfARecoveredShardLacksItsSeal(t *testing.T) {
+func TestNameGetsNewIDIfAnEarlierReleaseRetiredItsID(t *testing.T) {
 	f := newBucketFixture(t, protocol.Revision1)
 	f.advanceDeletion(f.beginDeletion(0), roundSucceeded)
-	f.changeDraft((*draft).reconcileRecoveredBuckets)
-	f.changeDraft(func(d *draft) {
-		for _, hasSeal := range []bool{true, false, true} {
-			RetireUnsealedBuckets(d.ClusterMap, func(protocol.BucketID, uint64) bool { return hasSeal })
-		}
-	})
+	f.changeDraft(func(d *draft) { d.Buckets[0].IsIdRetired = true })
 	require.EqualValues(t, 2, f.createRunsBucket().Id, "a recovered shard may still hold objects under ID 1")
 }

@@ -42,6 +42,10 @@ func (s *Service) registerHandlers() {
 		return d.drainDisk(request, collectReports(d))
 	})
 	handleChange(s, protocol.Method_CANCEL_DRAIN, rpc.AccessAdmin, (*draft).cancelDrain)
+	recoverGroups := func(d *draft, request *protocol.RecoverGroupsRequest) error {
+		return d.recoverGroups(request, s.options.WallClock())
+	}
+	handleChange(s, protocol.Method_RECOVER_GROUPS, rpc.AccessNode, recoverGroups)
 	handleChange(s, protocol.Method_CONFIRM_RECOVERY, rpc.AccessAdmin, (*draft).confirmRecovery)
 	setMaintenance := func(d *draft, request *protocol.SetMaintenanceRequest) error {
 		err := d.checkAvailabilityDuring(request, collectReports(d))

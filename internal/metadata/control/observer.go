@@ -144,7 +144,8 @@ func (o *observation) indexReports(view *clustermap.View) {
 			}
 		}
 		for _, report := range node.heartbeat.GetGroups() {
-			if report.Term >= o.groupReports[report.GroupId].GetTerm() {
+			firstTerm := view.Group(report.GroupId).GetRecovery().GetFirstTerm()
+			if report.Term >= max(firstTerm, o.groupReports[report.GroupId].GetTerm()) {
 				o.groupReports[report.GroupId], o.leaderNodeIDs[report.GroupId] = report, nodeID
 			}
 		}

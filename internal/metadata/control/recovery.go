@@ -2,116 +2,159 @@ package control
 
 import (
 	"fmt"
-	"math"
 	"slices"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// NewRecoveredMap returns the successor of a surviving map in which every group has one replica, on the new
-// store of survivor. The stores of all other metadata servers are void, so they quarantine themselves.
-// The epoch follows unixSeconds, so that it also exceeds those after an earlier recovery from the same map.
+const (
+	// recoveryIndexGap exceeds the number of entries that a generation can append, so no index is used twice.
+	recoveryIndexGap = 1 << 40
+	// maxEntriesPerSecond exceeds the rate of any log. Its product with Unix time stays below 2^53 until 2242.
+	maxEntriesPerSecond = 1 << 20
+
+	// A recovery of the control group skips the IDs that it may have assigned after the last surviving map.
+	skippedDiskIDCount   = MaxDisksPerNode
+	skippedBucketIDCount = maxQueuedChanges
+)
+
+// DecodeEntries returns the deltas in log entries of the control group.
+func DecodeEntries(entries [][]byte) (deltas []*protocol.ClusterMap, err error) {
+	for _, entry := range entries {
+		delta := new(protocol.ClusterMap)
+		err := mergeEncodedMap(delta, entry)
+		if err != nil {
+			return nil, err
+		}
+		deltas = append(deltas, delta)
+	}
+	return deltas, nil
+}
+
+// NewRecoveredMap returns the successor of the last surviving map that starts a new generation of the control group,
+// on the server target. The epoch follows now, so that it differs from that of an interrupted attempt.
 func NewRecoveredMap(
-	surviving *protocol.ClusterMap, survivor *protocol.Node, unixSeconds uint64,
+	surviving *protocol.ClusterMap, target *protocol.Node, assignment *protocol.GroupAssignment, now time.Time,
 ) (*protocol.ClusterMap, error) {
 	d := &draft{ClusterMap: surviving.CloneVT()}
-	d.Epoch = max(d.Epoch+clustermap.RecoveryEpochGap, unixSeconds*clustermap.RecoveryEpochGap)
-	self := d.findNode(survivor.Name)
-	if self.GetRole() != protocol.Role_ROLE_METADATA || !isInService(self.State) {
-		return nil, fmt.Errorf("the map at epoch %d has no metadata server %q, or it has been drained", surviving.Epoch, survivor.Name)
-	}
-	for _, node := range d.Nodes {
-		if node.Role == protocol.Role_ROLE_METADATA {
-			node.StoreId, node.IsDown = 0, true
+	replicaSequence := d.getReplicaSequence() + clustermap.RecoveryEpochGap
+	d.Epoch = max(d.Epoch+clustermap.RecoveryEpochGap, uint64(max(now.Unix(), 0))*clustermap.RecoveryEpochGap)
+	d.skipLostIDs()
+	if node := d.findNode(target.Name); node.GetStoreId() != target.StoreId {
+		request := &protocol.RegisterNodeRequest{Node: target, StartId: d.Epoch}
+		err := d.checkRegistration(node, request)
+		if err != nil {
+			return nil, err
 		}
+		if isMetadataMountMissing(node, target) {
+			return nil, fmt.Errorf("nothing is mounted at %s on node %q", node.MountPoint, node.Name)
+		}
+		d.updateNode(node, request)
 	}
-	self.StoreId, self.Address, self.State, self.IsDown = survivor.StoreId, survivor.Address, stateActive, false
-	// A server of an earlier revision would reclaim before the confirmation.
-	self.Revision = protocol.LatestRevision
-	d.Settings.Revision = max(d.Settings.Revision, protocol.Revision1)
-	for _, group := range d.Groups {
-		group.Recovery = &protocol.Recovery{Epoch: d.Epoch, HorizonUnixMs: getRecoveredHorizon(group)}
-		replicaID := protocol.NewReplicaID(self.Id, uint32(d.Epoch))
-		group.Replicas = []*protocol.Replica{{Id: replicaID, StoreId: self.StoreId}}
-		group.PreferredLeaderNodeId = self.Id
-	}
+	d.startGeneration(assignment, replicaSequence, now)
 	d.reconcileRecoveredBuckets()
 	stampRecords(d.ClusterMap)
 	return d.ClusterMap, nil
 }
 
-// MarkRetiredNodes excludes servers from the witnesses in a map from NewRecoveredMap. That map is as old as its
-// copy, so a majority of its servers may no longer exist.
-func MarkRetiredNodes(clusterMap *protocol.ClusterMap, names []string) error {
-	d := &draft{ClusterMap: clusterMap}
-	for _, name := range names {
-		node := d.findNode(name)
-		if node == nil {
-			return fmt.Errorf("cannot retire node %q: the surviving map does not list it", name)
+// skipLostIDs adds tombstones. Each disk has its own node, so that a stripe with several obeys the placement rule.
+func (d *draft) skipLostIDs() {
+	for range skippedDiskIDCount {
+		nodeID := protocol.NodeID(len(d.Nodes) + 1)
+		d.Nodes = append(d.Nodes, &protocol.Node{
+			Id: nodeID, Name: fmt.Sprint("#", nodeID), Role: protocol.Role_ROLE_STORAGE, State: stateRemoved, IsDown: true,
+		})
+		d.Disks = append(d.Disks, &protocol.Disk{Id: protocol.DiskID(len(d.Disks) + 1), NodeId: nodeID, State: stateRemoved})
+	}
+	bucketID := getNextBucketID(d.Buckets) + skippedBucketIDCount
+	d.Buckets = append(d.Buckets, &protocol.Bucket{
+		Id: bucketID, Name: fmt.Sprint("#", bucketID), IsDeleted: true, DeletionEpoch: d.Epoch,
+	})
+}
+
+func (d *draft) findGroup(groupID protocol.GroupID) *protocol.Group {
+	return findRecord(d.Groups, func(group *protocol.Group) bool { return group.Id == groupID })
+}
+
+func (d *draft) findMetadataStore(storeID uint64) *protocol.Node {
+	return findRecord(d.Nodes, func(node *protocol.Node) bool {
+		return (storeID != 0) && (node.StoreId == storeID) && (node.State != stateRemoved)
+	})
+}
+
+// getReplicaSequence returns the lower half of the ID of a replica that the draft adds. It advances with the epoch,
+// but not by all of a recovery's jump, which would wrap it around.
+func (d *draft) getReplicaSequence() uint32 {
+	recovery := d.findGroup(protocol.ControlGroupID).GetRecovery()
+	if recovery.GetFirstIndex() == 0 {
+		return uint32(d.Epoch)
+	}
+	return recovery.ReplicaSequence + uint32(d.Epoch-recovery.Epoch)
+}
+
+// startGeneration replaces all replicas of a group by one. The group and the store must exist.
+func (d *draft) startGeneration(assignment *protocol.GroupAssignment, replicaSequence uint32, now time.Time) {
+	group := d.findGroup(assignment.GroupId)
+	node := d.findMetadataStore(assignment.StoreId)
+	previousIndex := max(assignment.LastIndex, group.Recovery.GetFirstIndex())
+	group.Recovery = &protocol.Recovery{
+		Epoch: d.Epoch, ReplicaSequence: replicaSequence, ImportId: assignment.ImportId,
+		// The clock matters only if every node has lost the map with the previous recovery.
+		FirstIndex: max(previousIndex+recoveryIndexGap, uint64(max(now.Unix(), 0))*maxEntriesPerSecond),
+	}
+	group.Replicas = []*protocol.Replica{{Id: protocol.NewReplicaID(node.Id, replicaSequence), StoreId: node.StoreId}}
+	group.PreferredLeaderNodeId = node.Id
+	// A replica of an earlier revision would resolve a lost write as aborted.
+	d.Settings.Revision = max(d.Settings.Revision, protocol.Revision2)
+}
+
+func (d *draft) recoverGroups(request *protocol.RecoverGroupsRequest, now time.Time) error {
+	for _, assignment := range request.Assignments {
+		if (uint32(assignment.GroupId) >= d.Settings.ShardCount) || (d.findMetadataStore(assignment.StoreId) == nil) {
+			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+				"the cluster map lacks shard %d or metadata store %016x", assignment.GroupId, assignment.StoreId)
 		}
-		if node.StoreId != 0 {
-			return fmt.Errorf("cannot retire node %q: it holds the recovered store", name)
+	}
+	for _, assignment := range request.Assignments {
+		if d.findGroup(assignment.GroupId).Recovery.GetEpoch() > request.KnownEpoch {
+			continue
 		}
-		node.IsRetired = true
+		d.startGeneration(assignment, d.getReplicaSequence(), now)
+		// A deletion in progress may count a seal that the copy lacks.
+		for _, bucket := range d.Buckets {
+			if bucket.IsSealing {
+				d.advanceDeletion(bucket.Id, bucket.SealGeneration, roundFailed)
+			}
+		}
+	}
+	for _, bucketID := range request.UnlistedBucketIds {
+		d.restoreBucket(bucketID, request.KnownEpoch)
 	}
 	return nil
 }
 
-// getRecoveredHorizon returns the horizon of the group's previous recovery, whose search may not have ended.
-func getRecoveredHorizon(group *protocol.Group) int64 {
-	if group.Recovery == nil {
-		return math.MaxInt64
+// restoreBucket makes the objects of a bucket accessible whose creation the map has lost.
+func (d *draft) restoreBucket(bucketID protocol.BucketID, knownEpoch uint64) {
+	index, isFound := searchBuckets(d.Buckets, bucketID)
+	if !isFound {
+		bucket := &protocol.Bucket{Id: bucketID, Name: fmt.Sprint("recovered-", bucketID), SealGeneration: d.Epoch}
+		d.Buckets = slices.Insert(d.Buckets, index, bucket)
+		return
 	}
-	return group.Recovery.HorizonUnixMs
-}
-
-// AddRecoveredShard adapts a map from NewRecoveredMap to a shard's copy, which may be older than the surviving map.
-// A removed disk that the copy has not fenced as such is drained again, since stripes may reference it.
-func AddRecoveredShard(
-	clusterMap *protocol.ClusterMap, shardID protocol.ShardID, horizonUnixMs int64, fencedDisks map[protocol.DiskID]protocol.State,
-) {
-	recovery := clusterMap.Groups[shardID].Recovery
-	recovery.HorizonUnixMs = min(recovery.HorizonUnixMs, horizonUnixMs)
-	for _, disk := range clusterMap.Disks {
-		if disk.State != stateRemoved || fencedDisks[disk.Id] == stateRemoved {
-			continue
-		}
-		disk.State = stateDraining
-		node := getRecord(clusterMap.Nodes, disk.NodeId)
-		node.State = min(node.State, stateDraining)
-	}
-}
-
-// SealChecker reports whether every recovered shard holds a bucket's seal with the given generation.
-type SealChecker func(bucketID protocol.BucketID, generation uint64) bool
-
-// RetireUnsealedBuckets retires the ID of each deleted bucket for which a shard's copy lacks the seal of that deletion.
-// Such a copy is older or newer than the map, and may hold objects that a new bucket must not expose.
-func RetireUnsealedBuckets(clusterMap *protocol.ClusterMap, hasSeal SealChecker) {
-	for _, bucket := range clusterMap.Buckets {
-		if bucket.IsDeleted && !hasSeal(bucket.Id, bucket.SealGeneration) {
-			bucket.IsIdRetired = true
-		}
-	}
-}
-
-// AddRecoveredBuckets adds a bucket named recovered-ID for each ID up to highestID that the map lacks.
-// A new bucket would otherwise take such an ID, and expose the objects that the shards hold under it.
-func AddRecoveredBuckets(clusterMap *protocol.ClusterMap, highestID protocol.BucketID) {
-	for id := getNextBucketID(clusterMap.Buckets); id <= highestID; id++ {
-		clusterMap.Buckets = append(clusterMap.Buckets, &protocol.Bucket{
-			Epoch: clusterMap.Epoch, Id: id, Name: fmt.Sprint("recovered-", id), SealGeneration: clusterMap.Epoch,
-		})
+	bucket := d.Buckets[index]
+	if bucket.IsDeleted && (bucket.Epoch <= knownEpoch) {
+		bucket.DeletionEpoch = bucket.GetLastDeletionEpoch()
+		bucket.IsDeleted = false
+		bucket.SealGeneration += d.Epoch
 	}
 }
 
 // mayLackRegistrations reports whether the map descends from an unconfirmed copy. It then admits the nodes and disks
 // that joined after that copy, and the shards delete none of their fragments.
 func (d *draft) mayLackRegistrations() bool {
-	return slices.ContainsFunc(d.Groups, func(group *protocol.Group) bool {
-		return group.Id == protocol.ControlGroupID && group.HasUnconfirmedRecovery()
-	})
+	return d.findGroup(protocol.ControlGroupID).HasUnconfirmedRecovery()
 }
 
 func (d *draft) confirmRecovery(request *protocol.ConfirmRecoveryRequest) error {

@@ -2,33 +2,41 @@ package control
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-func TestBucketIDsInTheShardsAreNotReusedAfterRecovery(t *testing.T) {
-	clusterMap := &protocol.ClusterMap{Epoch: 7, Buckets: []*protocol.Bucket{{Id: 1, Name: "runs"}}}
-	for _, highestID := range []protocol.BucketID{1, 3, 2} {
-		AddRecoveredBuckets(clusterMap, highestID)
+// The epochs of recoveries that are a multiple of 2,048 s apart have the same lower 32 bits.
+func TestRecoveriesOfTheControlGroupRepeatNoReplicaID(t *testing.T) {
+	clusterMap := newTestGenesis(newTestSettings(4), "", "", "")
+	target := clusterMap.Nodes[0]
+	assignment := &protocol.GroupAssignment{GroupId: protocol.ControlGroupID, StoreId: target.StoreId}
+	for index := range int64(3) {
+		previousSequence := newDraft(clusterMap).getReplicaSequence()
+		var err error
+		clusterMap, err = NewRecoveredMap(clusterMap, target, assignment, time.Unix(2048*(1_000_000+index), 0))
+		require.NoError(t, err)
+		replicaID := newDraft(clusterMap).findGroup(protocol.ControlGroupID).Replicas[0].Id
+		require.Greater(t, uint32(replicaID), previousSequence+1_000_000)
+		require.Equal(t, uint32(replicaID)+1, newDraft(clusterMap).getReplicaSequence())
 	}
-	require.Len(t, clusterMap.Buckets, 3)
-	require.Equal(t, "runs", getRecord(clusterMap.Buckets, 1).Name)
-	expected := &protocol.Bucket{Epoch: 7, Id: 3, Name: "recovered-3", SealGeneration: 7}
-	require.True(t, getRecord(clusterMap.Buckets, 3).EqualVT(expected))
 }
 
-func TestRecoveryDrainsRemovedDisksThatAnOlderShardMayReference(t *testing.T) {
-	clusterMap := &protocol.ClusterMap{
-		Nodes:  []*protocol.Node{{Id: 1, State: stateRemoved}},
-		Disks:  []*protocol.Disk{{Id: 1, NodeId: 1, State: stateRemoved}, {Id: 2, NodeId: 1, State: stateRemoved}},
-		Groups: []*protocol.Group{{Recovery: &protocol.Recovery{}}},
-	}
-	AddRecoveredShard(clusterMap, 0, 0, map[protocol.DiskID]protocol.State{1: stateRemoved})
-	require.Equal(t, stateRemoved, clusterMap.Disks[0].State)
-	require.Equal(t, stateDraining, clusterMap.Disks[1].State)
-	require.Equal(t, stateDraining, clusterMap.Nodes[0].State)
+func TestDelayedAssignmentRecoversNoShardAgain(t *testing.T) {
+	d := newDraft(newTestGenesis(newTestSettings(4), "", "", ""))
+	assignment := &protocol.GroupAssignment{GroupId: 2, StoreId: d.Nodes[0].StoreId}
+	request := &protocol.RecoverGroupsRequest{KnownEpoch: 1, Assignments: []*protocol.GroupAssignment{assignment}}
+	require.NoError(t, d.recoverGroups(request, time.Now()))
+	require.Len(t, d.computeDelta().Groups, 1)
+	d = newDraft(d.ClusterMap)
+	require.NoError(t, d.recoverGroups(request, time.Now()))
+	require.Nil(t, d.computeDelta())
+
+	assignment.GroupId = protocol.ControlGroupID
+	require.ErrorContains(t, d.recoverGroups(request, time.Now()), "lacks shard")
 }
 
 func TestDelayedConfirmationConfirmsNoLaterRecovery(t *testing.T) {

@@ -82,10 +82,14 @@ func (m *Member) discoverCluster(ctx context.Context) error {
 	})
 }
 
-// isSuperseded reports whether a map is known, from any source, that does not list this store.
+// isSuperseded reports whether a map is known, from any source, that does not list this store or
+// descends from a recovery of the control group.
 func (m *Member) isSuperseded() bool {
 	view := m.options.Router.View()
-	return view != nil && m.findOwnNode(view.Delta(0)) == nil
+	if view == nil {
+		return false
+	}
+	return (m.findOwnNode(view.Delta(0)) == nil) || (view.Group(protocol.ControlGroupID).GetRecovery() != nil)
 }
 
 // genesisPoll is what the initial servers know together.

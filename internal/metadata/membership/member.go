@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
@@ -42,6 +43,8 @@ type Options struct {
 	Server   *rpc.Server
 	Agent    *agent.Agent
 	Logger   *slog.Logger
+	// WallClock returns the cluster's time.
+	WallClock func() time.Time
 }
 
 // Member owns a metadata server's store. Join, Run and Close must be called in this order, without overlap.
@@ -56,6 +59,8 @@ type Member struct {
 	refusalLog, missingServerLog rate.Sometimes
 	// unformedError is set while initial servers are missing and no other knows of a cluster.
 	unformedError atomic.Pointer[protocol.Error]
+	// appliedEpoch is that of the map which the replicas follow, or 0 before Run.
+	appliedEpoch atomic.Uint64
 
 	// mutex guards the fields below against RPC handlers. Their only writer reads them without it.
 	mutex sync.Mutex
@@ -84,6 +89,7 @@ func Open(options Options) (*Member, error) {
 	options.Agent.AddWitnessSource(m.getWitnessedCount)
 	rpc.Handle(options.Server, protocol.Method_GET_GENESIS, rpc.AccessNode, m.handleGetGenesis)
 	rpc.HandleAsync(options.Server, protocol.Method_WATCH_MAP, rpc.AccessKey, m.refuseWatchMap)
+	m.registerRecoveryHandlers()
 	return m, nil
 }
 
@@ -120,7 +126,7 @@ func isUnusable(err error) bool {
 	return errors.Is(err, errUnusableStore) || errors.Is(err, multiraft.ErrCorrupt)
 }
 
-// admitStore gives the store a node ID and checks it for a rollback.
+// admitStore gives the store a node ID, checks it for a rollback, and applies the latest known map.
 func (m *Member) admitStore(ctx context.Context) error {
 	if m.record == nil {
 		if err := m.discoverCluster(ctx); err != nil {
@@ -150,15 +156,18 @@ func (m *Member) admitStore(ctx context.Context) error {
 			return err
 		}
 	}
-	if isEnrolled {
-		return nil
-	}
 	if isGenesisMember {
 		if err := m.bootstrapGroups(clusterMap); err != nil {
 			return err
 		}
 	}
-	return m.saveRecord(m.record.Genesis, clusterMap)
+	if !isEnrolled {
+		if err := m.saveRecord(m.record.Genesis, clusterMap); err != nil {
+			return err
+		}
+	}
+	// A replica that a recovery has replaced must not start.
+	return m.applyMap(m.options.Router.View())
 }
 
 // findOwnNode returns the node that clusterMap lists for this store, or nil. clusterMap may be nil.
@@ -185,7 +194,20 @@ func (m *Member) describeNode(storeID uint64) *protocol.Node {
 // registerStore announces a store that the genesis does not list, and returns a map that does.
 func (m *Member) registerStore(ctx context.Context) (*protocol.ClusterMap, error) {
 	m.options.Logger.Info("registering an empty metadata store with the control group")
-	response, err := m.options.Agent.Register(ctx, m.describeNode(m.host.StoreID()), nil)
+	// A control group that is recovered on this store cannot register it.
+	registrationCtx, cancel := context.WithCancel(ctx)
+	recoveredMaps := make(chan *protocol.ClusterMap)
+	go func() {
+		recoveredMap := m.waitForRecoveredMap(registrationCtx)
+		cancel()
+		recoveredMaps <- recoveredMap
+	}()
+	response, err := m.options.Agent.Register(registrationCtx, m.describeNode(m.host.StoreID()), nil)
+	cancel()
+	recoveredMap := <-recoveredMaps
+	if recoveredMap != nil {
+		return recoveredMap, nil
+	}
 	if err != nil {
 		return nil, fmt.Errorf("register metadata store: %w", err)
 	}

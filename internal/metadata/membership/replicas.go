@@ -24,11 +24,12 @@ const (
 
 // Run keeps the replicas of the started host in step with the map, until ctx ends or the store fails.
 func (m *Member) Run(ctx context.Context) error {
-	var registration sync.WaitGroup
-	defer registration.Wait()
+	var workers sync.WaitGroup
+	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	registration.Go(func() { m.updateRegistration(ctx) })
+	workers.Go(func() { m.updateRegistration(ctx) })
+	workers.Go(func() { m.pollForRecoveries(ctx) })
 	stopDiscovery := m.startAddressDiscovery(ctx)
 	defer stopDiscovery()
 
@@ -41,15 +42,14 @@ func (m *Member) Run(ctx context.Context) error {
 			m.host.Campaign(group.Id)
 		}
 	}
-	var appliedEpoch uint64
 	healthyTimes := map[protocol.GroupID]time.Time{}
 	for {
 		view := m.options.Router.View()
-		if view.Epoch() > appliedEpoch {
+		if view.Epoch() > m.appliedEpoch.Load() {
 			if err := m.applyMap(view); err != nil {
 				return errors.Join(err, m.host.Err())
 			}
-			appliedEpoch = view.Epoch()
+			m.appliedEpoch.Store(view.Epoch())
 		}
 		select {
 		case <-changed:
@@ -85,18 +85,28 @@ func (m *Member) applyMap(view *clustermap.View) error {
 		}
 	}
 	for _, group := range view.Groups() {
-		status, _ := m.host.GetStatus(group.Id)
-		replicaID := findReplica(group, m.self).GetId()
-		if replicaID != status.ReplicaID {
-			if err := m.replaceReplica(group.Id, replicaID); err != nil {
-				return fmt.Errorf("change the replica of group %d from %#x to %#x: %w", group.Id, status.ReplicaID, replicaID, err)
-			}
-		}
-		if replicaID != 0 {
-			m.host.SetMembership(group.Id, group.Epoch, listVoterIDs(group))
+		if err := m.applyGroup(group); err != nil {
+			return fmt.Errorf("change the replica of group %d: %w", group.Id, err)
 		}
 	}
 	return nil
+}
+
+func (m *Member) applyGroup(group *protocol.Group) (err error) {
+	status, _ := m.host.GetStatus(group.Id)
+	replicaID := findReplica(group, m.self).GetId()
+	if passiveID := m.findPassiveID(group, status); passiveID != 0 {
+		err = m.host.FenceGroup(group.Id, passiveID)
+	} else if replicaID != status.ReplicaID {
+		err = m.replaceReplica(group.Id, replicaID)
+	}
+	if errors.Is(err, multiraft.ErrReplicaRemoved) {
+		return fmt.Errorf("%w: it has followed a map that a recovery has lost: %w", errUnusableStore, err)
+	}
+	if (err == nil) && (replicaID != 0) {
+		m.host.SetMembership(group.Id, group.Epoch, listVoterIDs(group))
+	}
+	return err
 }
 
 // replaceReplica removes the group's local replica, if any, and creates replicaID unless that is 0.

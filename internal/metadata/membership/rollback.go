@@ -52,18 +52,13 @@ func (m *Member) checkForRollback(ctx context.Context) error {
 		// This node and those that answered must be a majority of it and its witnesses.
 		hasQuorum := 2*len(silentNames) < len(listWitnesses(view, m.self))+1
 		if !hasQuorum && time.Since(startTime) > waitLogInterval {
-			silenceLog.Do(func() { m.logSilentWitnesses(view, silentNames) })
+			silenceLog.Do(func() {
+				m.options.Logger.Warn("half or more of the metadata and storage servers do not answer; start them",
+					"silent_nodes", silentNames)
+			})
 		}
 		return hasAllCoVoters(view, m.self, answers) || (time.Since(startTime) >= coVoterGracePeriod && hasQuorum), nil
 	})
-}
-
-func (m *Member) logSilentWitnesses(view *clustermap.View, silentNames []string) {
-	message := "half or more of the metadata and storage servers do not answer; start them"
-	if view.Group(protocol.ControlGroupID).HasUnconfirmedRecovery() {
-		message += ", or repeat 'cpstore recover' with --retired NAME for each that no longer exists"
-	}
-	m.options.Logger.Warn(message, "silent_nodes", silentNames)
 }
 
 // checkStoreIsCurrent fails if the server has since registered another store. view must be no older than m.self.
@@ -126,10 +121,7 @@ func (m *Member) queryWitness(ctx context.Context, view *clustermap.View, node *
 
 // listWitnesses returns the other nodes that keep sync counts.
 func listWitnesses(view *clustermap.View, self *protocol.Node) []*protocol.Node {
-	return slices.DeleteFunc(slices.Clone(view.Nodes()), func(node *protocol.Node) bool {
-		isAbsent := node.State == protocol.State_STATE_REMOVED || node.IsRetired
-		return node.Id == self.Id || node.Role == protocol.Role_ROLE_GATEWAY || isAbsent
-	})
+	return slices.DeleteFunc(view.ListWitnesses(), func(node *protocol.Node) bool { return node.Id == self.Id })
 }
 
 // hasAllCoVoters reports whether the store has co-voters, and each has answered from the very store that

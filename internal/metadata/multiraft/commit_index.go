@@ -132,3 +132,6 @@ func (l *eventLoop) raiseCommitIndex(g *group, index uint64) {
 	}
 	l.step(g, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &status.Lead, Term: status.Term, Commit: &index})
 }
+
+// logPosition identifies an entry.
+type logPosition struct{ term, index uint64 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -40,34 +39,7 @@ func ApplyExportedEntries(db *pebble.DB, machine StateMachine, encoded []byte) e
 	if decoder.Err != nil {
 		return fmt.Errorf("decode the entries from index %d: %w", firstIndex, decoder.Err)
 	}
-	return commitEntries(db, machine, entries)
-}
-
-// commitEntries applies entries to db in one batch, and publishes the result.
-func commitEntries(db *pebble.DB, machine StateMachine, entries []*raftpb.Entry) error {
 	batch := db.NewIndexedBatch()
 	defer batch.Close()
-	err := replayEntries(batch, machine, entries)
-	if err != nil {
-		return err
-	}
-	err = batch.Commit(pebble.NoSync)
-	if err != nil {
-		return err
-	}
-	machine.Publish()
-	return nil
-}
-
-func replayEntries(batch *pebble.Batch, machine StateMachine, entries []*raftpb.Entry) error {
-	for _, entry := range entries {
-		if (entry.GetType() != raftpb.EntryNormal) || (len(entry.Data) == 0) {
-			continue
-		}
-		_, err := machine.Apply(batch, entry.GetIndex(), entry.Data)
-		if err != nil {
-			return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
-		}
-	}
-	return nil
+	return commitEntries(batch, machine, entries)
 }

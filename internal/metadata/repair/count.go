@@ -222,7 +222,7 @@ func (s *stripeSummary) addStripe(health stripeHealth, record shard.StripeRecord
 
 func (s *stripeSummary) addHealth(health stripeHealth) {
 	health.addDisksTo(s.suspectDisks, health.damaged|health.unanswered)
-	s.hasUnansweredDisk = s.hasUnansweredDisk || health.unanswered != 0
+	s.hasUnansweredDisk = s.hasUnansweredDisk || ((health.unanswered &^ health.unavailable) != 0)
 	if health.unavailable != 0 {
 		s.degradedCount++
 	}

@@ -185,6 +185,9 @@ func (r replica) fetchChecksums(ctx context.Context, diskID protocol.DiskID, ref
 	defer cancel()
 	for pool := r.options.Router.Pool(); ; {
 		topology := r.topology.Load()
+		if topology.health[diskID].isRemoved() {
+			return nil
+		}
 		address := topology.getAddress(diskID)
 		if address == "" {
 			r.options.Router.PromptRefresh()

@@ -19,6 +19,8 @@ type leader struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	logger *slog.Logger
+	// startEpoch is that of the map at the start. A later recovery restarts the work, since it makes disks suspect.
+	startEpoch uint64
 	// The signals wake runCounts, runRounds and runPromptAudits.
 	countSignal, roundSignal, auditSignal chan struct{}
 	// A search for moved fragments is due while searchedEpoch, the map epoch that the last complete one
@@ -50,7 +52,8 @@ func startLeader(r replica) *leader {
 		cancelRebalance: func() {},
 	}
 	l.ctx, l.cancel = context.WithCancel(r.ctx)
-	l.diskChangeEpoch.Store(r.topology.Load().view.Epoch())
+	l.startEpoch = r.topology.Load().view.Epoch()
+	l.diskChangeEpoch.Store(l.startEpoch)
 	r.workers.Go(l.runCounts)
 	r.workers.Go(l.runRounds)
 	r.workers.Go(l.runPromptAudits)

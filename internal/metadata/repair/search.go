@@ -45,7 +45,7 @@ type search struct {
 }
 
 func (r replica) hasUnconfirmedRecovery() bool {
-	return r.topology.Load().view.Group(r.shardID).HasUnconfirmedRecovery()
+	return r.topology.Load().view.HasUnconfirmedRecovery(r.shardID)
 }
 
 // isSearchDue takes the shard's numbers of degraded and unreadable stripes.
@@ -140,7 +140,7 @@ func (s *search) searchDisk(ctx context.Context, diskID protocol.DiskID) error {
 	topology := s.topology.Load()
 	var firstID protocol.FragmentID
 	if !topology.view.Disk(diskID).GetIsReturned() {
-		firstID = protocol.ComputeFirstFragmentID(topology.view.Group(s.shardID).GetRecovery().GetHorizonUnixMs())
+		firstID = protocol.ComputeFirstFragmentID(s.machine.GetStats().RecoveryHorizonUnixMs)
 	}
 	for cursor := firstID[:]; len(cursor) > 0; {
 		page := &protocol.ListFragmentsResponse{}

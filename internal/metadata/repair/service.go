@@ -221,7 +221,8 @@ func (s *Service) updateLeaders() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for shardID, l := range s.leaders {
-		if l.checkTerm() != nil {
+		isRecovered := l.hasUnconfirmedRecovery() && s.topology.Load().view.HasRecoveryAfter(l.startEpoch)
+		if isRecovered || (l.checkTerm() != nil) {
 			l.cancel()
 			delete(s.leaders, shardID)
 		}

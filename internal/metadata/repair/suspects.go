@@ -22,9 +22,12 @@ func (l *leader) loadSuspects() {
 			disks[diskID] = true
 		}
 	}
-	// After a recovery any fragment may have moved, so the first count checks them all.
-	if l.hasUnconfirmedRecovery() {
-		for diskID := range l.topology.Load().health {
+	// After the shard's recovery any fragment may have moved, so the first count checks them all. After any recovery,
+	// even a confirmed one, stripes may reference removed disks.
+	topology := l.topology.Load()
+	isUnconfirmed := topology.view.Group(l.shardID).HasUnconfirmedRecovery()
+	for diskID, health := range topology.health {
+		if isUnconfirmed || (health.isRemoved() && topology.view.HasRecoveryAfter(0)) {
 			disks[diskID] = true
 		}
 	}
@@ -46,14 +49,15 @@ func (l *leader) markSuspect(disks diskSet) {
 	l.invalidateCountLocked()
 }
 
-// takeReachableSuspects removes the reachable disks from suspectDisks and returns them. Only a count calls it.
+// takeReachableSuspects removes the reachable and the removed disks from suspectDisks and returns them.
+// Only a count calls it.
 func (l *leader) takeReachableSuspects() diskSet {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	taken := diskSet{}
 	topology := l.topology.Load()
 	for diskID := range l.suspectDisks {
-		if !topology.health[diskID].isUnreachable {
+		if health := topology.health[diskID]; !health.isUnreachable || health.isRemoved() {
 			taken[diskID] = true
 			delete(l.suspectDisks, diskID)
 		}

@@ -27,12 +27,14 @@ type diskHealth struct {
 // mustEvacuate is false for a disk that has been silent for less than repair_delay.
 func (h diskHealth) mustEvacuate() bool { return h.state != protocol.State_STATE_ACTIVE }
 
+func (h diskHealth) isRemoved() bool { return h.state == protocol.State_STATE_REMOVED }
+
 // topology is an immutable digest of one cluster map.
 type topology struct {
 	view   *clustermap.View
 	picker *placement.Picker
 	health map[protocol.DiskID]diskHealth
-	// hasUnhealthyDisk ignores removed disks, which no stripe references.
+	// hasUnhealthyDisk ignores removed disks, which a stripe references only after a recovery.
 	hasUnhealthyDisk bool
 	provisionalDisks diskSet
 	hasReturnedDisk  bool

@@ -67,7 +67,7 @@ func (t *transaction) isAttemptPending(attemptID []byte) bool {
 
 // fenceAttempt returns nil if the entry may accept an attempt that was staged on diskIDs.
 func (t *transaction) fenceAttempt(attemptID []byte, diskIDs []protocol.DiskID) *protocol.Error {
-	if !t.isAttemptPending(attemptID) {
+	if !t.isAttemptPending(attemptID) || t.mayHaveLostAbort(attemptID) {
 		return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED, "attempt %x was aborted, has expired or was already used", attemptID)
 	}
 	for _, diskID := range diskIDs {

@@ -27,15 +27,6 @@ func (s *Shard) loadBuckets(r *reader) {
 	}
 }
 
-// GetHighestBucketID returns the highest ID of a bucket that the shard has written to, or 0.
-// It must not run concurrently with Apply.
-func (s *Shard) GetHighestBucketID() (highestID protocol.BucketID) {
-	for bucketID := range s.buckets {
-		highestID = max(highestID, bucketID)
-	}
-	return highestID
-}
-
 // ReadUsage returns this shard's counters of each bucket with an ID from firstID to lastID that has a row.
 func (s *Shard) ReadUsage(db *pebble.DB, firstID, lastID protocol.BucketID) (map[protocol.BucketID]*protocol.BucketUsage, error) {
 	return runQuery(s, db, func(r *reader) (map[protocol.BucketID]*protocol.BucketUsage, error) {

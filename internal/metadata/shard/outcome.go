@@ -127,6 +127,10 @@ func (t *transaction) applyResolveWrite(resolve *protocol.ResolveWrite) *protoco
 			return err
 		}
 	}
+	if t.mayHaveLostOutcome(write) {
+		return protocol.Errorf(protocol.Code_WRITE_ID_EXPIRED,
+			"the outcome of write ID %x is unknown: shard %d was recovered from a copy that may lack it", write.id, t.id)
+	}
 	t.recordOutcome(write, 0, &protocol.Outcome{Kind: protocol.OutcomeKind_OUTCOME_KIND_ABORTED})
 	return nil
 }

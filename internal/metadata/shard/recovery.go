@@ -9,40 +9,95 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// purgeBatchSize is the number of objects that PurgeDeletedObjects deletes in one batch.
+// purgeBatchSize is the number of objects that purgeObjects deletes in one batch.
 const purgeBatchSize = 1024
 
-// PurgeDeletedObjects deletes the objects of each bucket that was deleted and created again after this copy of the
-// shard was taken. The bucket was empty at its deletion, and its successor may have other readers.
-// The shard must be loaded from db, and must be the only replica and offline. The caller must flush db.
-func (s *Shard) PurgeDeletedObjects(db *pebble.DB, buckets []*protocol.Bucket) error {
+// RecordRecovery adapts the rows in db, a copy that may lack committed entries, to the buckets of the present map.
+// The shard must be the only replica, and apply no entry meanwhile. The call is idempotent. The caller must flush db.
+func (s *Shard) RecordRecovery(db *pebble.DB, buckets []*protocol.Bucket, nowUnixMs int64) error {
+	err := s.Load(db)
+	if err != nil {
+		return err
+	}
 	for _, bucket := range buckets {
-		// Every write to the successor reports the deletion to the shard.
-		isDeletionUnknown := bucket.DeletionEpoch > s.stats.sealStates[bucket.Id].deletionEpoch
-		if bucket.IsDeleted || !isDeletionUnknown {
-			continue
-		}
-		counters := s.buckets[bucket.Id]
-		for firstKey := ""; counters.GetObjectCount()+countRetainedRows(counters) > 0; {
-			var err error
-			firstKey, err = s.purgeObjectBatch(db, bucket.Id, firstKey)
-			if err != nil {
-				return fmt.Errorf("purge the deleted objects of bucket %q: %w", bucket.Name, err)
-			}
+		err := s.repeatLostDeletion(db, bucket)
+		if err != nil {
+			return fmt.Errorf("repeat the deletion of bucket %q: %w", bucket.Name, err)
 		}
 	}
-	s.Publish()
-	return nil
+	return s.changeRows(db, 0, func(t *transaction) {
+		// An upgrade may lower a horizon of Revision0. The search after an earlier recovery may not have ended.
+		if (t.state.RecoveryUnixMs == 0) && (t.getRevision() > protocol.Revision0) {
+			t.state.RecoveryHorizonUnixMs = t.state.HorizonUnixMs
+		}
+		t.state.RecoveryUnixMs = max(t.state.RecoveryUnixMs, nowUnixMs)
+		t.state.FormatVersion = max(t.state.FormatVersion, protocol.Revision2+1)
+		t.saveState()
+	})
 }
 
-// purgeObjectBatch deletes the bucket's first objects from firstKey on, and returns the last of their keys.
-// It deletes as many retained versions.
-func (s *Shard) purgeObjectBatch(db *pebble.DB, bucketID protocol.BucketID, firstKey string) (lastKey string, err error) {
+// mayHaveLostOutcome reports whether a write without a recorded outcome may have been decided by a lost entry.
+func (t *transaction) mayHaveLostOutcome(write writeRecord) bool {
+	if t.state.RecoveryUnixMs == 0 {
+		return false
+	}
+	issuedUnixMs := write.issuedUnixMs
+	if !write.isV7 {
+		// A retry may carry a later issue time than the lost request did.
+		issuedUnixMs = t.computeOldestWriteMs()
+	}
+	return issuedUnixMs <= t.state.RecoveryUnixMs+maxFutureMs
+}
+
+// mayHaveLostAbort reports whether a lost entry may have made a client's attempt dead. It is false for the attempt of
+// a move, whose fragments the leader has just staged or, for an adoption, verified.
+func (t *transaction) mayHaveLostAbort(attemptID []byte) bool {
+	return (decodeUnixMilli(attemptID) < t.state.RecoveryUnixMs) && (t.command.GetReplaceFragments() == nil)
+}
+
+// changeRows runs change as a transaction without a log entry.
+func (s *Shard) changeRows(db *pebble.DB, bucketID protocol.BucketID, change func(*transaction)) error {
 	batch := db.NewIndexedBatch()
 	defer batch.Close()
 	t := transaction{Shard: s, batch: batch, command: &protocol.Command{BucketId: bucketID}}
 	t.reader = reader{keyspace: s.keyPrefix, source: batch, cache: s.rows.Load(), isTransaction: true}
+	change(&t)
+	if t.err != nil {
+		return t.err
+	}
+	return batch.Commit(pebble.NoSync)
+}
 
+// repeatLostDeletion empties a bucket that was deleted after the copy was taken, and seals it unless it has been
+// created again. The bucket was empty at its deletion, and its successor may have other readers.
+func (s *Shard) repeatLostDeletion(db *pebble.DB, bucket *protocol.Bucket) error {
+	// Every write to the successor reports the deletion to the shard.
+	state := s.stats.sealStates[bucket.Id]
+	if bucket.GetLastDeletionEpoch() <= state.deletionEpoch {
+		return nil
+	}
+	counters := s.buckets[bucket.Id]
+	for firstKey := ""; counters.GetObjectCount()+countRetainedRows(counters) > 0; {
+		err := s.changeRows(db, bucket.Id, func(t *transaction) { firstKey = t.purgeObjects(firstKey) })
+		if err != nil {
+			return err
+		}
+	}
+	if !bucket.IsDeleted || (state.generation >= bucket.SealGeneration) {
+		return nil
+	}
+	return s.changeRows(db, bucket.Id, func(t *transaction) {
+		state.generation = bucket.SealGeneration
+		state.isSealed = true
+		state.isUndecided = true
+		t.saveSealState(bucket.Id, state)
+	})
+}
+
+// purgeObjects deletes the bucket's first objects from firstKey on, and returns the last of their keys.
+// It deletes as many retained versions.
+func (t *transaction) purgeObjects(firstKey string) (lastKey string) {
+	bucketID := t.command.BucketId
 	prefix := t.makeVersionKey(bucketID, "")
 	var keys []string
 	for key := range t.scanRange(t.makeVersionKey(bucketID, firstKey), prefix.computeEnd()) {
@@ -57,11 +112,8 @@ func (s *Shard) purgeObjectBatch(db *pebble.DB, bucketID protocol.BucketID, firs
 		t.replaceVersion(t.getVersion(bucketID, key), nil)
 	}
 	expiredCount := t.expireBucketVersions(bucketID, math.MaxUint64, purgeBatchSize)
-	if t.err != nil {
-		return "", t.err
-	}
 	if len(keys)+expiredCount == 0 {
-		return "", fmt.Errorf("the bucket's row is %v, but no version is left", s.buckets[bucketID])
+		t.recordError(fmt.Errorf("the bucket's row is %v, but no version is left", t.buckets[bucketID]))
 	}
-	return lastKey, batch.Commit(pebble.NoSync)
+	return lastKey
 }

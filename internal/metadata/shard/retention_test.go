@@ -97,7 +97,7 @@ func TestPurgeRemovesRetainedVersionsOfDeletedBucket(t *testing.T) {
 	r.reopenBucket()
 	r.setPolicy(versioningEnabled, 0)
 
-	require.NoError(t, r.shard.PurgeDeletedObjects(r.db, []*protocol.Bucket{r.bucket}))
+	require.NoError(t, r.shard.RecordRecovery(r.db, []*protocol.Bucket{r.bucket}, 1))
 	require.Empty(t, r.listVersions(""))
 	require.Len(t, r.requireNoLeak(), 2*3)
 }

@@ -129,12 +129,6 @@ func (t *transaction) checkReadAccess(extend *protocol.ExtendRead) *protocol.Err
 	return nil
 }
 
-// HasSeal reports whether the bucket is sealed with generation. The shard then holds none of its objects.
-func (s *Shard) HasSeal(bucketID protocol.BucketID, generation uint64) bool {
-	state := s.GetStats().sealStates[bucketID]
-	return state.isSealed && (state.generation == generation)
-}
-
 // ListDecidedSeals returns the IDs of the sealed buckets whose deletion has ended according to Options.GetBucket.
 // The leader proposes a SyncBucket for each.
 func (s *Shard) ListDecidedSeals() (bucketIDs []protocol.BucketID) {

@@ -53,6 +53,8 @@ type Stats struct {
 	LastTickIndex uint64
 	ShardTimeMs   uint64
 	HorizonUnixMs int64
+	// RecoveryHorizonUnixMs is the lowest issue time of an attempt that a lost entry may have accepted.
+	RecoveryHorizonUnixMs int64
 	// ClockUnixMs is the estimate of the wall clock at the last tick.
 	ClockUnixMs int64
 	// BackupUnixMs is the time of the latest backup, or 0.
@@ -147,6 +149,7 @@ func (s *Shard) Publish() {
 	}
 	stats := s.stats
 	stats.Revision = s.getRevision()
+	stats.RecoveryHorizonUnixMs = s.state.RecoveryHorizonUnixMs
 	stats.ClockUnixMs = s.state.ClockUnixMs
 	stats.BackupUnixMs = s.state.BackupUnixMs
 	stats.IsFollowedByBackup = s.isFollowedByBackup()

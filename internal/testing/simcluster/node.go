@@ -33,6 +33,10 @@ func (n *Node) Start() error {
 	if n.GetRunning() != nil {
 		return nil
 	}
+	return n.startProcess()
+}
+
+func (n *Node) startProcess() error {
 	environment := node.Environment{
 		FS:        n.GetFileSystem(),
 		Network:   n.cluster.Network.Host(n.Config.Name),
@@ -46,14 +50,14 @@ func (n *Node) Start() error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if err == nil {
-		n.running, n.closeRunning = running, closeOnFailure(running)
+		n.running, n.closeRunning = running, n.closeOnFailure(running)
 	}
 	return err
 }
 
 // closeOnFailure acts like the exit of a failed process. A failed Pebble retries its
 // compactions without a pause until it is closed, which would stop simulated time.
-func closeOnFailure(running *node.Node) (closeNow func()) {
+func (n *Node) closeOnFailure(running *node.Node) (closeNow func()) {
 	requested, closed := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(closed)
@@ -65,6 +69,9 @@ func closeOnFailure(running *node.Node) (closeNow func()) {
 			}
 		}
 		_ = running.Close() // Injected faults make Close fail.
+		if errors.Is(running.Err(), node.ErrRestartRequired) && (n.GetRunning() == running) {
+			_ = n.startProcess() // After a failure, GetRunning returns the stopped server.
+		}
 	}()
 	return func() {
 		close(requested)

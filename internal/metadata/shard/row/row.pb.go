@@ -61,8 +61,12 @@ type State struct {
 	BackupDeadlineMs uint64 `protobuf:"varint,141,opt,name=backup_deadline_ms,json=backupDeadlineMs,proto3" json:"backup_deadline_ms,omitempty"`
 	// Sorted and disjoint. An attempt that was issued within one of them is dead unless it is accepted.
 	AbortedRanges []*TimeRange `protobuf:"bytes,50,rep,name=aborted_ranges,json=abortedRanges,proto3" json:"aborted_ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The cluster time of the latest recovery from a copy, or 0.
+	RecoveryUnixMs int64 `protobuf:"varint,60,opt,name=recovery_unix_ms,json=recoveryUnixMs,proto3" json:"recovery_unix_ms,omitempty"`
+	// No entry that a recovery has lost accepted an attempt that was issued before this.
+	RecoveryHorizonUnixMs int64 `protobuf:"varint,61,opt,name=recovery_horizon_unix_ms,json=recoveryHorizonUnixMs,proto3" json:"recovery_horizon_unix_ms,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -240,6 +244,20 @@ func (x *State) GetAbortedRanges() []*TimeRange {
 		return x.AbortedRanges
 	}
 	return nil
+}
+
+func (x *State) GetRecoveryUnixMs() int64 {
+	if x != nil {
+		return x.RecoveryUnixMs
+	}
+	return 0
+}
+
+func (x *State) GetRecoveryHorizonUnixMs() int64 {
+	if x != nil {
+		return x.RecoveryHorizonUnixMs
+	}
+	return 0
 }
 
 // TimeRange includes both of its ends.
@@ -1402,7 +1420,7 @@ var File_row_proto protoreflect.FileDescriptor
 
 const file_row_proto_rawDesc = "" +
 	"\n" +
-	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\"\x84\a\n" +
+	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\"\xe7\a\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1426,7 +1444,9 @@ const file_row_proto_rawDesc = "" +
 	"\x17indexed_partition_count\x18* \x01(\rR\x15indexedPartitionCount\x12%\n" +
 	"\x0ebackup_unix_ms\x18\x8c\x01 \x01(\x03R\fbackupUnixMs\x12-\n" +
 	"\x12backup_deadline_ms\x18\x8d\x01 \x01(\x04R\x10backupDeadlineMs\x12=\n" +
-	"\x0eaborted_ranges\x182 \x03(\v2\x16.cpstore.row.TimeRangeR\rabortedRanges\"Q\n" +
+	"\x0eaborted_ranges\x182 \x03(\v2\x16.cpstore.row.TimeRangeR\rabortedRanges\x12(\n" +
+	"\x10recovery_unix_ms\x18< \x01(\x03R\x0erecoveryUnixMs\x127\n" +
+	"\x18recovery_horizon_unix_ms\x18= \x01(\x03R\x15recoveryHorizonUnixMs\"Q\n" +
 	"\tTimeRange\x12\"\n" +
 	"\rfirst_unix_ms\x18\x01 \x01(\x03R\vfirstUnixMs\x12 \n" +
 	"\flast_unix_ms\x18\x02 \x01(\x03R\n" +

@@ -42,6 +42,8 @@ func (m *State) CloneVT() *State {
 	r.IndexedPartitionCount = m.IndexedPartitionCount
 	r.BackupUnixMs = m.BackupUnixMs
 	r.BackupDeadlineMs = m.BackupDeadlineMs
+	r.RecoveryUnixMs = m.RecoveryUnixMs
+	r.RecoveryHorizonUnixMs = m.RecoveryHorizonUnixMs
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*Cursor, len(rhs))
 		for k, v := range rhs {
@@ -593,6 +595,12 @@ func (this *State) EqualVT(that *State) bool {
 				return false
 			}
 		}
+	}
+	if this.RecoveryUnixMs != that.RecoveryUnixMs {
+		return false
+	}
+	if this.RecoveryHorizonUnixMs != that.RecoveryHorizonUnixMs {
+		return false
 	}
 	if this.BackupUnixMs != that.BackupUnixMs {
 		return false
@@ -1166,6 +1174,20 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupUnixMs))
 		i--
 		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.RecoveryHorizonUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryHorizonUnixMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.RecoveryUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryUnixMs))
+		i--
+		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
 	}
@@ -2440,6 +2462,12 @@ func (m *State) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RecoveryUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryUnixMs))
+	}
+	if m.RecoveryHorizonUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryHorizonUnixMs))
+	}
 	if m.BackupUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupUnixMs))
 	}
@@ -3353,6 +3381,44 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryUnixMs", wireType)
+			}
+			m.RecoveryUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryHorizonUnixMs", wireType)
+			}
+			m.RecoveryHorizonUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryHorizonUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackupUnixMs", wireType)

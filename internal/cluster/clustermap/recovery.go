@@ -1,0 +1,54 @@
+package clustermap
+
+import (
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// RecoveryEpochGap is the least by which a recovery of the control group raises the epoch.
+// A process may have cached records that the recovery lost, so a Delta that may span one is the complete map.
+const RecoveryEpochGap = 1 << 21
+
+// MayBeRecoveredSince reports whether a recovery of the control group may lie between epoch and v.
+func (v *View) MayBeRecoveredSince(epoch uint64) bool { return epoch+RecoveryEpochGap/2 <= v.Epoch() }
+
+// GetRecoveryEpoch returns the epoch of the latest recovery of a shard, or 0.
+func (v *View) GetRecoveryEpoch() uint64 { return v.shardRecoveryEpoch }
+
+// HasRecoveryAfter reports whether any group was recovered after epoch.
+func (v *View) HasRecoveryAfter(epoch uint64) bool {
+	return max(v.shardRecoveryEpoch, v.Group(protocol.ControlGroupID).GetRecovery().GetEpoch()) > epoch
+}
+
+// HasUnconfirmedRecovery reports whether a shard may reference outdated locations, and so must delete no fragment.
+// A recovery of the control group affects every shard, because a disk whose registration it lost gets a new ID.
+func (v *View) HasUnconfirmedRecovery(shardID protocol.ShardID) bool {
+	return v.Group(shardID).HasUnconfirmedRecovery() || v.Group(protocol.ControlGroupID).HasUnconfirmedRecovery()
+}
+
+// CheckDeletionEpoch refuses deletes and verdicts from a metadata server whose map, at senderEpoch, predates a recovery.
+// That server may lead a generation that has been replaced.
+func (v *View) CheckDeletionEpoch(senderEpoch uint64) error {
+	if (v.Settings().GetRevision() >= protocol.Revision2) && v.HasRecoveryAfter(senderEpoch) {
+		return protocol.Errorf(protocol.Code_STALE_MAP,
+			"the metadata server has the cluster map at epoch %d, which predates a recovery", senderEpoch)
+	}
+	return nil
+}
+
+// ListWitnesses returns a new slice of the nodes that a starting metadata server asks for sync counts and maps.
+func (v *View) ListWitnesses() []*protocol.Node {
+	return slices.DeleteFunc(slices.Clone(v.Nodes()), func(node *protocol.Node) bool {
+		return (node.Role == protocol.Role_ROLE_GATEWAY) || (node.State == protocol.State_STATE_REMOVED) || node.IsRetired
+	})
+}
+
+func findShardRecoveryEpoch(groups []*protocol.Group) (epoch uint64) {
+	for _, group := range groups {
+		if group.Id != protocol.ControlGroupID {
+			epoch = max(epoch, group.Recovery.GetEpoch())
+		}
+	}
+	return epoch
+}

@@ -1,0 +1,165 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Source is the kind of copy from which a group is recovered.
+type Source string
+
+// The sources. Only the control group can be recovered from the nodes' cached maps alone.
+const (
+	SourceReplica   Source = "replica"
+	SourceBackup    Source = "backup"
+	SourceCachedMap Source = "cached_map"
+)
+
+// Plan lists the groups that lack a majority.
+type Plan struct {
+	// Groups has the control group first, and then the shards in order.
+	Groups []GroupPlan
+	// SilentServers are the metadata servers that do not answer.
+	SilentServers []string
+	// ResetNodes belong to an empty cluster that formed after the loss. They leave it.
+	ResetNodes []string
+}
+
+// GroupPlan says how one group is recovered.
+type GroupPlan struct {
+	// GroupID is a shard ID or protocol.ControlGroupID.
+	GroupID protocol.GroupID `json:"group_id"`
+	// Server gets the first replica of the new generation.
+	Server    string `json:"server"`
+	Source    Source `json:"source"`
+	LastIndex uint64 `json:"last_index"`
+	// BackupTime is set for SourceBackup. Later writes may be lost.
+	BackupTime time.Time `json:"backup_time,omitzero"`
+
+	target *server
+	// replicaID is 0 unless the map already has this assignment.
+	replicaID uint64
+}
+
+// FormatName returns the group's name in messages.
+func (p GroupPlan) FormatName() string {
+	if p.GroupID == protocol.ControlGroupID {
+		return "control group"
+	}
+	return fmt.Sprint("shard ", p.GroupID)
+}
+
+// planner derives a Plan from a survey. It performs no I/O.
+type planner struct {
+	*survey
+	coordinator *coordinator
+	// groupCounts counts the groups that the plan gives to each server.
+	groupCounts map[*server]int
+}
+
+// buildPlan fails, rather than recover a part of the cluster, if a shard has no copy.
+func (c *coordinator) buildPlan(s *survey) (*Plan, error) {
+	plan := &Plan{}
+	for _, node := range s.listWitnesses() {
+		if (node.Role == protocol.Role_ROLE_METADATA) && !s.hasAnswered(node.Name) {
+			plan.SilentServers = append(plan.SilentServers, node.Name)
+		}
+	}
+	for _, answered := range s.servers {
+		if answered.isForeign {
+			plan.ResetNodes = append(plan.ResetNodes, answered.name)
+		}
+	}
+	p := &planner{survey: s, coordinator: c, groupCounts: map[*server]int{}}
+	if len(p.listTargets()) == 0 {
+		return nil, errors.New("no metadata server answers; start them, with empty data directories if theirs are lost")
+	}
+	var missingShardIDs []protocol.ShardID
+	shardCount := s.view.Settings().ShardCount
+	for _, group := range slices.Concat(s.view.Groups()[shardCount:], s.view.Groups()[:shardCount]) {
+		if s.hasMajority(group.Id) {
+			continue
+		}
+		groupPlan := p.planGroup(group)
+		if (groupPlan.Source == SourceCachedMap) && (group.Id != protocol.ControlGroupID) {
+			missingShardIDs = append(missingShardIDs, group.Id)
+		}
+		plan.Groups = append(plan.Groups, groupPlan)
+	}
+	if len(missingShardIDs) > 0 {
+		return nil, fmt.Errorf("shards %v have no replica on the servers that answer, and no copy in a backup; "+
+			"pass --backup, or start one of %q", missingShardIDs, plan.SilentServers)
+	}
+	return plan, nil
+}
+
+// listTargets returns the metadata servers that can receive a backup. Until the control group
+// serves, that includes the empty ones, which will then register.
+func (p *planner) listTargets() []*server {
+	canRegister := p.hasMajority(protocol.ControlGroupID)
+	return slices.DeleteFunc(slices.Clone(p.servers), func(answered *server) bool {
+		return (answered.GetReplicasResponse == nil) || (canRegister && !p.hasJoined(answered))
+	})
+}
+
+func (p *planner) planGroup(group *protocol.Group) GroupPlan {
+	plan := GroupPlan{GroupID: group.Id, Source: SourceCachedMap}
+	// An interrupted import leaves a replica with a part of the backup.
+	isPartial := func(copied replica) bool {
+		return (copied.LastIndex == multiraft.ImportIndex) && !slices.Contains(copied.VoterIds, copied.ReplicaId)
+	}
+	replicas := slices.DeleteFunc(slices.Clone(p.replicas[group.Id]), isPartial)
+	var targets []*server
+	for _, survivor := range replicas {
+		if compareLogs(survivor, replicas[0]) == 0 {
+			plan.Source = SourceReplica
+			plan.LastIndex = survivor.LastIndex
+			targets = append(targets, survivor.server)
+		}
+	}
+	if backup := p.coordinator.Backup; (backup != nil) && (backup.Groups[group.Id].Index > plan.LastIndex) {
+		plan.Source = SourceBackup
+		plan.LastIndex = backup.Groups[group.Id].Index
+		plan.BackupTime = backup.Groups[group.Id].Time
+	}
+	if plan.Source != SourceReplica {
+		targets = p.listTargets()
+	}
+	plan.target = slices.MinFunc(targets, func(a, b *server) int {
+		return cmp.Compare(len(a.Replicas)+p.groupCounts[a], len(b.Replicas)+p.groupCounts[b])
+	})
+	for _, target := range targets {
+		replicaID := p.findAssignedReplica(group, plan, target)
+		if replicaID != 0 {
+			plan.target = target
+			plan.replicaID = replicaID
+		}
+	}
+	plan.Server = plan.target.name
+	p.groupCounts[plan.target]++
+	return plan
+}
+
+// findAssignedReplica returns the ID of the replica on target that awaits its activation from plan's source, or 0.
+func (p *planner) findAssignedReplica(group *protocol.Group, plan GroupPlan, target *server) uint64 {
+	var importID uint64
+	if plan.Source != SourceReplica {
+		importID = p.coordinator.importID
+	}
+	recovery := group.Recovery
+	if !group.HasUnconfirmedRecovery() || (recovery.FirstIndex <= plan.LastIndex) || (recovery.ImportId != importID) {
+		return 0
+	}
+	first := group.Replicas[0]
+	isFirst := (len(group.Replicas) == 1) && (uint32(first.Id) == recovery.ReplicaSequence)
+	if !isFirst || (first.StoreId != target.Node.StoreId) {
+		return 0
+	}
+	return first.Id
+}

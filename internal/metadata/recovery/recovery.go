@@ -1,0 +1,249 @@
+// Package recovery gives the Raft groups that have lost their majority a new generation, while the others serve.
+//
+// A run repeats one step until no group lacks a majority. The step surveys the servers and plans from their answers:
+//
+//  1. A lost group is assigned to one server, by a change of the cluster map. That map fences its old replicas.
+//  2. The map is made durable on a majority of the nodes, where every returning server finds it.
+//  3. If the assigned server has the best copy after the fence, or once it has the backup, its replica is activated.
+//
+// The control group comes first, since it records the shards' assignments. The coordinator keeps no state that
+// a later run needs. docs/recovery.md has the safety argument.
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
+	"github.com/curlew-genomics/cpstore/internal/metadata/control"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	// maxConcurrentGroups bounds the memory of a run, which holds a few chunks for each.
+	maxConcurrentGroups = 8
+	// groupCallTimeout bounds a request to a group that has a majority.
+	groupCallTimeout = time.Minute
+)
+
+// Options configures PlanRecovery and RecoverGroups.
+type Options struct {
+	// Router needs the node credential. It must not have fetched a map, which might be from another genesis.
+	Router *routing.Router
+	// Addresses holds the metadata servers, and any node that the known maps may not lead to.
+	Addresses []string
+	// Backup may be nil.
+	Backup *backup.Reader
+	// WallClock defaults to time.Now.
+	WallClock func() time.Time
+	// OnGroupRecovered, if set, is called for each group as it starts to serve. The calls are serialized.
+	OnGroupRecovered func(GroupPlan)
+}
+
+// coordinator is the state of one run.
+type coordinator struct {
+	Options
+	// view is the latest map that the backup or any node has had.
+	view *clustermap.View
+	// installedEpoch is that of the latest map that this run has made durable on a majority.
+	installedEpoch uint64
+	importID       uint64
+	reportMutex    sync.Mutex
+}
+
+func newCoordinator(ctx context.Context, options Options) (*coordinator, error) {
+	c := &coordinator{Options: options, importID: max(rand.Uint64(), 1)}
+	if c.WallClock == nil {
+		c.WallClock = time.Now
+	}
+	if c.Backup == nil {
+		return c, nil
+	}
+	clusterMap, err := c.Backup.ReadMap(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read the cluster map in the backup: %w", err)
+	}
+	c.view = clustermap.New(clusterMap)
+	return c, nil
+}
+
+// PlanRecovery returns what RecoverGroups would do now. It changes nothing.
+func PlanRecovery(ctx context.Context, options Options) (*Plan, error) {
+	c, err := newCoordinator(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	s, err := c.surveyUntilSettled(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.buildPlan(s)
+}
+
+// RecoverGroups recovers every group that lacks a majority among the servers that answer. The entries that neither
+// those servers nor the backup have are lost. After an error or an interruption, another call continues the work.
+func RecoverGroups(ctx context.Context, options Options) error {
+	c, err := newCoordinator(ctx, options)
+	for isDone := false; (err == nil) && !isDone; {
+		isDone, err = c.runStep(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return c.restoreUnlistedBuckets(ctx)
+}
+
+func (c *coordinator) runStep(ctx context.Context) (isDone bool, err error) {
+	s, err := c.surveyUntilSettled(ctx)
+	if err != nil {
+		return false, err
+	}
+	plan, err := c.buildPlan(s)
+	switch {
+	case (err != nil) || (len(plan.Groups) == 0):
+		return true, err
+	case len(plan.ResetNodes) > 0:
+		return false, c.replaceGenesis(ctx, s)
+	case c.view.HasRecoveryAfter(c.installedEpoch):
+		return false, c.installMap(ctx, s)
+	}
+	groups := plan.Groups
+	if groups[0].GroupID == protocol.ControlGroupID {
+		groups = groups[:1]
+	}
+	unassigned := slices.DeleteFunc(slices.Clone(groups), func(group GroupPlan) bool { return group.replicaID != 0 })
+	switch {
+	case len(unassigned) == 0:
+		return false, c.activateGroups(ctx, groups)
+	case unassigned[0].GroupID == protocol.ControlGroupID:
+		return false, c.assignControlGroup(ctx, s, unassigned[0])
+	}
+	return false, c.assignShards(ctx, s, unassigned)
+}
+
+func (c *coordinator) newAssignment(group GroupPlan) *protocol.GroupAssignment {
+	assignment := &protocol.GroupAssignment{
+		GroupId: group.GroupID, StoreId: group.target.Node.StoreId, LastIndex: group.LastIndex,
+	}
+	if group.Source != SourceReplica {
+		assignment.ImportId = c.importID
+	}
+	return assignment
+}
+
+// assignControlGroup changes the map without the control group.
+func (c *coordinator) assignControlGroup(ctx context.Context, s *survey, group GroupPlan) error {
+	view := c.view
+	// The lost replicas may have committed the entries that the survivor has not applied.
+	for _, delta := range group.target.UnappliedDeltas {
+		if (delta.BaseEpoch == view.Epoch()) && (delta.Epoch == view.Epoch()+1) {
+			view, _ = view.Apply(delta) // A delta at the view's epoch always applies.
+		}
+	}
+	recoveredMap, err := control.NewRecoveredMap(view.Delta(0), group.target.Node, c.newAssignment(group), c.WallClock())
+	if err != nil {
+		return fmt.Errorf("recover the control group on %s: %w", group.Server, err)
+	}
+	c.view = clustermap.New(recoveredMap)
+	return c.installMap(ctx, s)
+}
+
+func (c *coordinator) assignShards(ctx context.Context, s *survey, groups []GroupPlan) error {
+	request := &protocol.RecoverGroupsRequest{KnownEpoch: c.view.Epoch()}
+	for _, group := range groups {
+		request.Assignments = append(request.Assignments, c.newAssignment(group))
+	}
+	err := c.callGroup(ctx, protocol.ControlGroupID, protocol.Method_RECOVER_GROUPS, request, new(protocol.MapChange))
+	if err == nil {
+		err = c.refreshView(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("assign the lost shards: %w", err)
+	}
+	return c.installMap(ctx, s)
+}
+
+func (c *coordinator) callGroup(
+	ctx context.Context, groupID protocol.GroupID, method protocol.Method, request, response rpc.Message,
+) error {
+	ctx, cancel := context.WithTimeout(ctx, groupCallTimeout)
+	defer cancel()
+	c.Router.Install(c.view.Delta(0))
+	return c.Router.CallGroup(ctx, groupID, rpc.Request{Method: method, Message: request, Response: response})
+}
+
+func (c *coordinator) refreshView(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, groupCallTimeout)
+	defer cancel()
+	c.Router.Install(c.view.Delta(0))
+	c.view, err = c.Router.Refresh(ctx)
+	return err
+}
+
+// activateGroups continues after the failure of one group, whose copy may be the only damaged one.
+func (c *coordinator) activateGroups(ctx context.Context, groups []GroupPlan) error {
+	var tasks errgroup.Group
+	tasks.SetLimit(maxConcurrentGroups)
+	for _, group := range groups {
+		tasks.Go(func() error {
+			err := c.activateGroup(ctx, group)
+			if err != nil {
+				return fmt.Errorf("recover %s on %s: %w", group.FormatName(), group.Server, err)
+			}
+			return nil
+		})
+	}
+	return tasks.Wait()
+}
+
+func (c *coordinator) activateGroup(ctx context.Context, group GroupPlan) error {
+	if group.Source == SourceBackup {
+		err := c.importBackup(ctx, group)
+		if err != nil {
+			return err
+		}
+	}
+	err := c.callReplica(ctx, group, protocol.Method_ACTIVATE_REPLICA, nil)
+	if (err == nil) && (c.OnGroupRecovered != nil) {
+		c.reportMutex.Lock()
+		defer c.reportMutex.Unlock()
+		c.OnGroupRecovered(group)
+	}
+	return err
+}
+
+// restoreUnlistedBuckets gives the map a bucket for each ID under which a shard holds objects.
+func (c *coordinator) restoreUnlistedBuckets(ctx context.Context) error {
+	if !slices.ContainsFunc(c.view.Groups(), (*protocol.Group).HasUnconfirmedRecovery) {
+		return nil
+	}
+	err := c.refreshView(ctx)
+	if err != nil {
+		return err
+	}
+	request := &protocol.RecoverGroupsRequest{KnownEpoch: c.view.Epoch()}
+	for shardID := range protocol.ShardID(c.view.Settings().ShardCount) {
+		var response protocol.ListNonemptyBucketsResponse
+		query := &protocol.ListNonemptyBucketsRequest{ShardId: shardID}
+		err := c.callGroup(ctx, shardID, protocol.Method_LIST_NONEMPTY_BUCKETS, query, &response)
+		if err != nil {
+			return fmt.Errorf("list the buckets of shard %d: %w", shardID, err)
+		}
+		for _, bucketID := range response.BucketIds {
+			bucket := c.view.Bucket(bucketID)
+			if ((bucket == nil) || bucket.IsDeleted) && !slices.Contains(request.UnlistedBucketIds, bucketID) {
+				request.UnlistedBucketIds = append(request.UnlistedBucketIds, bucketID)
+			}
+		}
+	}
+	return c.callGroup(ctx, protocol.ControlGroupID, protocol.Method_RECOVER_GROUPS, request, new(protocol.MapChange))
+}

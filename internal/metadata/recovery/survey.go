@@ -1,0 +1,315 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	nodeTimeout = 5 * time.Second
+	// maxConcurrentNodes bounds the complete maps in transit.
+	maxConcurrentNodes = 64
+	// settleTimeout bounds the wait for failure detection, and for servers that are starting.
+	settleTimeout  = 30 * time.Second
+	surveyInterval = 250 * time.Millisecond
+)
+
+// server is the answer of one metadata or storage server.
+type server struct {
+	name, address string
+	// isForeign means that its map is from another genesis. It then counts as empty.
+	isForeign bool
+	// GetReplicasResponse is nil for a storage server.
+	*protocol.GetReplicasResponse
+}
+
+// replica is a copy of a group on a server that has answered.
+type replica struct {
+	*protocol.ReplicaReport
+	server *server
+}
+
+// survey holds the answers of all nodes.
+type survey struct {
+	// view is the latest of their maps.
+	view *clustermap.View
+	// servers is sorted by name.
+	servers []*server
+	// replicas is by group ID, with the latest log first.
+	replicas map[protocol.GroupID][]replica
+	// lastFailure is the error of a node that did not answer.
+	lastFailure error
+	// releaseError is nil or wraps errOldRelease.
+	releaseError error
+}
+
+// surveyUntilSettled returns a survey from which it is safe to conclude which groups are lost.
+func (c *coordinator) surveyUntilSettled(ctx context.Context) (*survey, error) {
+	for startTime := time.Now(); ; {
+		s, err := c.surveyNodes(ctx)
+		if err != nil {
+			return nil, err
+		}
+		isOverdue := time.Since(startTime) >= settleTimeout
+		err = cmp.Or(s.releaseError, s.checkWitnesses(s.hasAnswered),
+			s.checkStores(c.installedEpoch), s.checkLostGroups())
+		if isOverdue || ((err == nil) && !s.hasJoiningServer()) {
+			return s, err
+		}
+		if async.Sleep(ctx, surveyInterval) != nil {
+			return nil, errors.Join(ctx.Err(), err)
+		}
+	}
+}
+
+// surveyNodes asks the configured addresses, and then every node that the latest map lists.
+func (c *coordinator) surveyNodes(ctx context.Context) (*survey, error) {
+	s := &survey{view: c.view, replicas: map[protocol.GroupID][]replica{}}
+	isAsked := map[string]bool{}
+	for askedCount := -1; askedCount < len(isAsked); {
+		askedCount = len(isAsked)
+		answers := make(chan nodeAnswer)
+		addresses := slices.Clone(c.Addresses)
+		for _, node := range s.listWitnesses() {
+			addresses = append(addresses, node.Address)
+		}
+		go func() {
+			defer close(answers)
+			var calls errgroup.Group
+			calls.SetLimit(maxConcurrentNodes)
+			for _, address := range addresses {
+				if !isAsked[address] {
+					isAsked[address] = true
+					calls.Go(func() error {
+						answers <- c.queryNode(ctx, address)
+						return nil
+					})
+				}
+			}
+			_ = calls.Wait() // The answers hold the errors.
+		}()
+		var err error
+		for answer := range answers {
+			err = cmp.Or(err, s.addAnswer(answer, c.Backup != nil))
+		}
+		err = cmp.Or(ctx.Err(), err)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if s.view == nil {
+		return nil, errors.Join(errors.New("no node has a cluster map; start the servers, or pass --backup"), s.lastFailure)
+	}
+	c.view = s.view
+	s.indexReplicas()
+	return s, nil
+}
+
+// nodeAnswer is the result of queryNode.
+type nodeAnswer struct {
+	address string
+	// cached is nil if the node did not answer.
+	cached *protocol.GetCachedMapResponse
+	// replicas is nil for a storage server.
+	replicas *protocol.GetReplicasResponse
+	err      error
+}
+
+// errOldRelease marks a node that answers, but not the methods of a recovery.
+var errOldRelease = errors.New("it answers, but cannot take part in a recovery; upgrade it or stop it")
+
+func (c *coordinator) queryNode(ctx context.Context, address string) nodeAnswer {
+	// Every release answers GET_WITNESS.
+	err := c.callNode(ctx, address, protocol.Method_GET_WITNESS, &protocol.GetWitnessRequest{}, nil)
+	if err != nil {
+		return nodeAnswer{err: fmt.Errorf("the node at %s: %w", address, err)}
+	}
+	cached := new(protocol.GetCachedMapResponse)
+	err = c.callNode(ctx, address, protocol.Method_GET_CACHED_MAP, &protocol.Empty{}, cached)
+	if err != nil {
+		return nodeAnswer{err: fmt.Errorf("the node at %s: %w: %w", address, errOldRelease, err)}
+	}
+	answer := nodeAnswer{address: address, cached: cached, replicas: new(protocol.GetReplicasResponse)}
+	err = c.callNode(ctx, address, protocol.Method_GET_REPLICAS, &protocol.Empty{}, answer.replicas)
+	if err != nil {
+		answer.replicas = nil
+	}
+	return answer
+}
+
+func (c *coordinator) callNode(
+	ctx context.Context, address string, method protocol.Method, request, response rpc.Message,
+) error {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	payload, err := c.Router.Pool().Call(ctx, address, rpc.Request{Method: method, Message: request, Response: response})
+	payload.Release()
+	return err
+}
+
+// addAnswer fails for a node of another genesis, unless a backup identifies the right one and the other is empty.
+func (s *survey) addAnswer(answer nodeAnswer, hasBackup bool) error {
+	if errors.Is(answer.err, errOldRelease) {
+		s.releaseError = answer.err
+	}
+	if answer.err != nil {
+		s.lastFailure = answer.err
+		return nil
+	}
+	name := answer.cached.NodeName
+	clusterMap := answer.cached.Map
+	isForeign := s.view.IsForeign(clusterMap)
+	isLive := func(bucket *protocol.Bucket) bool { return !bucket.IsDeleted }
+	switch {
+	case isForeign && !hasBackup:
+		return errors.New("the metadata servers have lost their state and formed a new cluster; pass --backup")
+	case isForeign && slices.ContainsFunc(clusterMap.Buckets, isLive):
+		return fmt.Errorf("node %q belongs to a cluster that has buckets and is not the one in the backup; "+
+			"to give that cluster up, delete its buckets or empty its metadata servers", name)
+	case !isForeign && (clusterMap.GetEpoch() > s.view.Epoch()):
+		s.view = clustermap.New(clusterMap)
+	}
+	if !s.hasAnswered(name) {
+		s.servers = append(s.servers, &server{
+			name: name, address: answer.address, isForeign: isForeign, GetReplicasResponse: answer.replicas,
+		})
+	}
+	return nil
+}
+
+func (s *survey) indexReplicas() {
+	slices.SortFunc(s.servers, func(a, b *server) int { return cmp.Compare(a.name, b.name) })
+	for _, holder := range s.servers {
+		if !s.hasJoined(holder) {
+			continue
+		}
+		for _, report := range holder.Replicas {
+			s.replicas[report.GroupId] = append(s.replicas[report.GroupId], replica{ReplicaReport: report, server: holder})
+		}
+	}
+	for _, replicas := range s.replicas {
+		slices.SortStableFunc(replicas, func(a, b replica) int { return compareLogs(b, a) })
+	}
+}
+
+// compareLogs is the order of a Raft election. A later generation has higher terms.
+func compareLogs(a, b replica) int {
+	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
+}
+
+func (s *survey) hasAnswered(name string) bool {
+	return slices.ContainsFunc(s.servers, func(answered *server) bool { return answered.name == name })
+}
+
+// hasJoined reports whether the map lists the store of a metadata server, and its replicas follow that map.
+func (s *survey) hasJoined(answered *server) bool {
+	if answered.isForeign || (answered.GetAppliedEpoch() == 0) {
+		return false
+	}
+	return s.view.NodeByName(answered.name).GetStoreId() == answered.Node.StoreId
+}
+
+// hasJoiningServer reports whether an empty server is about to register, and so become able to receive shards.
+func (s *survey) hasJoiningServer() bool {
+	return s.hasMajority(protocol.ControlGroupID) && slices.ContainsFunc(s.servers, func(answered *server) bool {
+		return (answered.GetReplicasResponse != nil) && !answered.isForeign && !s.hasJoined(answered)
+	})
+}
+
+// hasMajority reports whether the replicas that have answered can elect a leader.
+func (s *survey) hasMajority(groupID protocol.GroupID) bool {
+	replicas := s.replicas[groupID]
+	hasAnswered := func(replicaID uint64) bool {
+		return slices.ContainsFunc(replicas, func(other replica) bool { return other.ReplicaId == replicaID })
+	}
+	return (len(replicas) > 0) && multiraft.HasQuorum(replicas[0].ReplicaReport, hasAnswered)
+}
+
+// listWitnesses returns the nodes that a returning metadata server asks for their maps.
+func (s *survey) listWitnesses() []*protocol.Node {
+	if s.view == nil {
+		return nil
+	}
+	return s.view.ListWitnesses()
+}
+
+// checkWitnesses requires a majority of the witnesses, which intersects the one that a returning server asks.
+// It also requires a majority of the storage servers, because emptied metadata servers have forgotten their maps.
+func (s *survey) checkWitnesses(hasAnswered func(name string) bool) error {
+	var silentNames []string
+	var storageCount, silentStorageCount int
+	witnesses := s.listWitnesses()
+	for _, node := range witnesses {
+		isSilent := !hasAnswered(node.Name)
+		if isSilent {
+			silentNames = append(silentNames, node.Name)
+		}
+		if node.Role == protocol.Role_ROLE_STORAGE {
+			storageCount++
+			if isSilent {
+				silentStorageCount++
+			}
+		}
+	}
+	if (2*len(silentNames) < len(witnesses)) && (2*silentStorageCount < max(storageCount, 1)) {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("a recovery needs a majority of all servers and of the storage servers, but %q "+
+		"do not answer; start them, empty if necessary, or pass --node with the address of a newer server",
+		silentNames), s.lastFailure)
+}
+
+// checkStores fails while a metadata server that answers may hold replicas that it has not reported, or has not fenced
+// as the map at minEpoch requires.
+func (s *survey) checkStores(minEpoch uint64) error {
+	for _, answered := range s.servers {
+		isMetadata := s.view.NodeByName(answered.name).GetRole() == protocol.Role_ROLE_METADATA
+		isClosed := isMetadata && (answered.GetReplicasResponse == nil)
+		isBehind := answered.GetIsEnrolled() && !answered.isForeign && (answered.AppliedEpoch < max(minEpoch, 1))
+		if isClosed || isBehind || s.isAwaitingEnrollment(answered) {
+			return fmt.Errorf("metadata server %q answers, but has not applied the cluster map; see its log, or stop it",
+				answered.name)
+		}
+	}
+	return nil
+}
+
+// isAwaitingEnrollment reports whether the map lists a store that has yet to learn of that.
+func (s *survey) isAwaitingEnrollment(answered *server) bool {
+	storeID := answered.GetNode().GetStoreId()
+	return (storeID != 0) && !answered.IsEnrolled && (s.view.NodeByName(answered.name).GetStoreId() == storeID)
+}
+
+// checkLostGroups fails while the cluster has contact with a server that the coordinator would take for lost.
+func (s *survey) checkLostGroups() error {
+	for _, group := range s.view.Groups() {
+		if s.hasMajority(group.Id) {
+			continue
+		}
+		hasLeader := slices.ContainsFunc(s.replicas[group.Id], replica.GetHasLeader)
+		for _, member := range group.Replicas {
+			node := s.view.Node(member.NodeID())
+			sendsHeartbeats := !node.IsDown && s.hasMajority(protocol.ControlGroupID)
+			if (hasLeader || sendsHeartbeats) && !s.hasAnswered(node.Name) {
+				return fmt.Errorf("metadata server %q does not answer at %s, but other servers may still reach it; "+
+					"stop it, or run the command on a machine that reaches it", node.Name, node.Address)
+			}
+		}
+		if hasLeader {
+			return fmt.Errorf("group %d has a leader, although too few of its replicas answer", group.Id)
+		}
+	}
+	return nil
+}

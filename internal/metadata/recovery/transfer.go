@@ -1,0 +1,142 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	// entryBatchBytes amortizes the flush that ends each IMPORT_ENTRIES.
+	entryBatchBytes = 4 << 20
+	// replicaCallTimeout covers an activation that empties a large bucket.
+	replicaCallTimeout = 30 * time.Minute
+)
+
+// installMap makes the present map durable on the nodes that answered the survey, or at least on a majority of all.
+func (c *coordinator) installMap(ctx context.Context, s *survey) error {
+	request := &protocol.InstallMapRequest{Map: c.view.Delta(0)}
+	var mutex sync.Mutex
+	hasInstalled := map[string]bool{}
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentNodes)
+	for _, target := range s.servers {
+		calls.Go(func() error {
+			err := c.callNode(ctx, target.address, protocol.Method_INSTALL_MAP, request, nil)
+			mutex.Lock()
+			defer mutex.Unlock()
+			hasInstalled[target.name] = err == nil
+			return err
+		})
+	}
+	s.lastFailure = calls.Wait()
+	s.view = c.view
+	err := s.checkWitnesses(func(name string) bool { return hasInstalled[name] })
+	if err != nil {
+		return fmt.Errorf("distribute the cluster map: %w", err)
+	}
+	c.installedEpoch = c.view.Epoch()
+	return nil
+}
+
+// replaceGenesis makes the nodes of another genesis restart with the present map, and waits until they answer again.
+func (c *coordinator) replaceGenesis(ctx context.Context, s *survey) error {
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	request := &protocol.InstallMapRequest{Map: c.view.Delta(0), ReplacesGenesis: true}
+	var calls errgroup.Group
+	for _, target := range slices.DeleteFunc(slices.Clone(s.servers), func(other *server) bool { return !other.isForeign }) {
+		calls.Go(func() error {
+			for {
+				// The restart may precede the reply.
+				err := c.callNode(ctx, target.address, protocol.Method_INSTALL_MAP, request, nil)
+				answer := c.queryNode(ctx, target.address)
+				if (answer.err == nil) && !c.view.IsForeign(answer.cached.Map) {
+					return nil
+				}
+				if async.Sleep(ctx, surveyInterval) != nil {
+					return fmt.Errorf("node %q has not left its empty cluster: %w", target.name, errors.Join(ctx.Err(), err))
+				}
+			}
+		})
+	}
+	return calls.Wait()
+}
+
+// callReplica sends a request about the first replica of a group. It repeats only a request that had no effect.
+func (c *coordinator) callReplica(ctx context.Context, group GroupPlan, method protocol.Method, payload []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, replicaCallTimeout)
+	defer cancel()
+	message := &protocol.ReplicaRequest{GroupId: group.GroupID, ReplicaId: group.replicaID}
+	request := rpc.Request{Method: method, Message: message, Payload: [][]byte{payload}, IsBulk: len(payload) > 0}
+	for {
+		reply, err := c.Router.Pool().Call(ctx, group.target.address, request)
+		reply.Release()
+		if (protocol.GetCode(err) != protocol.Code_OVERLOADED) || (async.Sleep(ctx, surveyInterval) != nil) {
+			return err
+		}
+	}
+}
+
+// backupImport streams one group's copy to its empty first replica.
+type backupImport struct {
+	send func(method protocol.Method, payload []byte) error
+	// rows is nil once the snapshot is installed.
+	rows    *multiraft.RowImport
+	entries []byte
+}
+
+func (c *coordinator) importBackup(ctx context.Context, group GroupPlan) error {
+	transfer := &backupImport{
+		send: func(method protocol.Method, payload []byte) error { return c.callReplica(ctx, group, method, payload) },
+		rows: multiraft.NewRowImport(group.GroupID, group.replicaID),
+	}
+	_, err := c.Backup.StreamGroup(ctx, group.GroupID, transfer.sendRows, transfer.addEntries)
+	if err != nil {
+		return err
+	}
+	return transfer.flushEntries()
+}
+
+func (i *backupImport) sendRows(rows []byte) error {
+	return i.send(protocol.Method_RAFT_SNAPSHOT, i.rows.EncodeChunk(rows, false))
+}
+
+func (i *backupImport) addEntries(chunk []byte) error {
+	if len(i.entries)+len(chunk) > entryBatchBytes {
+		err := i.flushEntries()
+		if err != nil {
+			return err
+		}
+	}
+	i.entries = codec.AppendBytes(i.entries, chunk)
+	return nil
+}
+
+// flushEntries ends the snapshot, if it is open, and sends the collected entries.
+func (i *backupImport) flushEntries() error {
+	if i.rows != nil {
+		err := i.send(protocol.Method_RAFT_SNAPSHOT, i.rows.EncodeChunk(nil, true))
+		if err != nil {
+			return err
+		}
+		i.rows = nil
+	}
+	if len(i.entries) == 0 {
+		return nil
+	}
+	err := i.send(protocol.Method_IMPORT_ENTRIES, i.entries)
+	i.entries = nil
+	return err
+}

@@ -1,0 +1,210 @@
+package metadata_test
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
+	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+)
+
+const operatorDelay = 10 * time.Millisecond
+
+// delayOperator makes each step of a recovery take simulated time.
+func (f *fixture) delayOperator() {
+	for _, name := range listHostNames(slices.Concat(f.listMetadataNodes(), f.ListNodes(config.RoleStorage))...) {
+		f.Network.SetDelay(operatorHost, name, operatorDelay)
+	}
+}
+
+// recoverWithInterruptions gives each run more time than the last, and calls afterInterruption between them.
+func (f *fixture) recoverWithInterruptions(source *backup.Reader, afterInterruption func()) {
+	f.delayOperator()
+	interruptionCount := 0
+	for timeout := operatorDelay; ; timeout += max(operatorDelay, timeout/8) {
+		err := f.recoverGroupsWithin(timeout, source)
+		if err == nil {
+			break
+		}
+		require.Less(f.t, timeout, time.Minute, "%v", err)
+		interruptionCount++
+		afterInterruption()
+	}
+	require.Greater(f.t, interruptionCount, 10)
+}
+
+func TestInterruptedRestoreIsRepeatable(t *testing.T) {
+	runSimulation(t, nil, func(_ *testing.T, f *fixture) {
+		backupDisk := filesystem.NewMemory()
+		f.putObjects()
+		f.updateBackup(backupDisk)
+		// These versions are only in the backup's logs, so a replica with a part of the backup lacks them.
+		f.putObjects()
+		source := f.updateBackup(backupDisk)
+		f.emptyNodes(f.listMetadataNodes()...)
+		f.recoverWithInterruptions(source, func() { time.Sleep(operatorDelay) })
+		f.requireContents()
+		f.waitForHealthyStatus()
+	})
+}
+
+func TestRecoverySurvivesPowerLossOfTheSurvivor(t *testing.T) {
+	runSimulation(t, nil, func(_ *testing.T, f *fixture) {
+		f.putObjects()
+		time.Sleep(time.Second)
+		nodes := f.listMetadataNodes()
+		nodes[0].Kill()
+		nodes[1].Kill()
+		f.recoverWithInterruptions(nil, func() {
+			nodes[2].PowerOff()
+			f.startNodes(nodes[2])
+			time.Sleep(3 * time.Second)
+		})
+		f.requireContents()
+	})
+}
+
+// The servers that were thought lost keep running behind a partition, and then reach only the storage servers.
+func TestPartitionedMajorityDeletesNothingAfterRecovery(t *testing.T) {
+	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+		f.putFullStripes("key-", 8)
+		time.Sleep(time.Second)
+		nodes := f.listMetadataNodes()
+		staleStore := f.NewClient("stale")
+		staleHosts := append(listHostNames(nodes[:2]...), "stale")
+		currentHosts := []string{nodes[2].Config.Name, operatorHost, "client"}
+		f.separateHosts(staleHosts, slices.Concat(currentHosts, listHostNames(f.ListNodes(config.RoleStorage)...)))
+		require.NoError(t, f.recoverGroups(nil))
+		for key := range f.contents {
+			_, err := staleStore.Delete(t.Context(), bucketName, key, client.DeleteOptions{})
+			require.NoError(t, err)
+		}
+		time.Sleep(30 * time.Second)
+
+		f.Network.Heal()
+		f.separateHosts(staleHosts, currentHosts)
+		f.putFullStripes("new-", 8)
+		time.Sleep(3 * time.Minute)
+		_, err := staleStore.Stat(f.newContext(10*time.Second), bucketName, "new-0")
+		require.ErrorIs(t, err, client.ErrUnavailable, "the old generation must learn of its replacement")
+		f.requireContents()
+		require.Zero(t, f.runClusterCheck().DegradedStripeCount)
+
+		f.Network.Heal()
+		f.waitForHealthyStatus()
+		f.store = staleStore
+		f.requireContents()
+	})
+}
+
+func TestRecoveryRefusesServersThatOnlyTheOperatorCannotReach(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.separateHosts([]string{operatorHost}, listHostNames(f.listMetadataNodes()[:2]...))
+		require.ErrorContains(t, f.recoverGroups(nil), "other servers may still reach it")
+		require.False(t, f.refreshView().HasRecoveryAfter(0))
+	})
+}
+
+func TestRecoveryNeedsAMajorityOfWitnesses(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		powerOffNodes(slices.Concat(f.listMetadataNodes()[:2], f.ListNodes(config.RoleStorage)[:3]))
+		require.ErrorContains(t, f.recoverGroups(nil), "needs a majority")
+	})
+}
+
+// A server with a longer log returns after the lagging survivor was assigned, but before its activation.
+func TestRecoveryPrefersABetterReplicaThatReturnsMidway(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.MetadataCount, options.Settings.ShardCount = 7, 7 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		shardID, lostNodes, survivor := f.chooseShardWithoutControlMajority()
+		key := f.makeKeyInShard("key-", shardID)
+		survivor.Kill()
+		f.putObject(key, stripedSize)
+		lostNodes[0].Kill()
+		lostNodes[1].Kill()
+		f.startNodes(survivor)
+		f.delayOperator()
+
+		options := f.newRecoveryOptions(nil)
+		ctx, cancel := context.WithCancel(t.Context())
+		result := make(chan error)
+		go func() { result <- recovery.RecoverGroups(ctx, options) }()
+		for f.router.View().Group(shardID).Recovery == nil {
+			time.Sleep(operatorDelay / 2)
+		}
+		cancel()
+		require.Error(t, <-result)
+
+		// Both return, but their generation must not resume.
+		f.startNodes(lostNodes...)
+		time.Sleep(10 * time.Second)
+		_, err := f.store.Stat(f.newContext(10*time.Second), bucketName, key)
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.NoError(t, f.recoverGroups(nil))
+		f.requireContents()
+	})
+}
+
+// chooseShardWithoutControlMajority returns a shard, two of its servers that hold no control replica, and the third.
+func (f *fixture) chooseShardWithoutControlMajority() (protocol.ShardID, []*simcluster.Node, *simcluster.Node) {
+	for shardID := range protocol.ShardID(f.refreshView().Settings().ShardCount) {
+		var lostNodes []*simcluster.Node
+		var survivor *simcluster.Node
+		for _, node := range f.listReplicaNodes(shardID) {
+			if (len(lostNodes) < 2) && !slices.Contains(f.listReplicaNodes(protocol.ControlGroupID), node) {
+				lostNodes = append(lostNodes, node)
+			} else {
+				survivor = node
+			}
+		}
+		if len(lostNodes) == 2 {
+			return shardID, lostNodes, survivor
+		}
+	}
+	require.FailNow(f.t, "every shard shares two servers with the control group")
+	return 0, nil, nil
+}
+
+// The lost control replicas register a server and create a bucket, of which no other node learns.
+func TestRecoveryReusesNoIDOfTheLostControlState(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		nodes := f.listMetadataNodes()
+		added := f.AddStoppedNode(config.RoleStorage)
+		staleHosts := append(listHostNames(nodes[0], nodes[1], added), "stale")
+		currentHosts := append(listHostNames(f.ListNodes(config.RoleStorage)[:6]...), nodes[2].Config.Name, "client")
+		f.separateHosts(staleHosts, currentHosts)
+		f.startNodes(added)
+		staleStore := f.NewClient("stale")
+		require.NoError(t, staleStore.CreateBucket(t.Context(), "lost", client.BucketOptions{}))
+		time.Sleep(20 * time.Second)
+		lostView, err := f.NewRouter("stale").Refresh(t.Context())
+		require.NoError(t, err)
+		require.NotNil(t, lostView.NodeByName(added.Config.Name))
+		powerOffNodes([]*simcluster.Node{nodes[0], nodes[1], added})
+		f.Network.Heal()
+
+		require.NoError(t, f.recoverGroups(nil))
+		require.NoError(t, f.store.CreateBucket(t.Context(), "next", client.BucketOptions{}))
+		next := f.AddNode(config.RoleStorage)
+		time.Sleep(20 * time.Second)
+		view := f.refreshView()
+		require.Nil(t, lostView.Bucket(view.BucketByName("next").Id))
+		require.Nil(t, lostView.Node(view.NodeByName(next.Config.Name).Id))
+		require.Nil(t, lostView.Disk(view.Disks()[len(view.Disks())-1].Id))
+		_, err = staleStore.Put(t.Context(), "lost", "key", bytes.NewReader(nil), client.PutOptions{})
+		require.ErrorIs(t, err, client.ErrBucketNotFound, "a cached map must drop the records that were lost")
+
+		f.startNodes(nodes[0], nodes[1], added)
+		f.WaitUntilReady()
+	})
+}
