@@ -288,5 +288,7 @@ func benchmarkMetadata(b *testing.B) {
 	runCase("list", func(b *testing.B) { l.measureListing(b, "", 1) })
 	runCase("list-prefixes", func(b *testing.B) { l.measureListing(b, "/", filesPerRun) })
 	runCase("wake-up", l.measureWakeUp)
+	runCase("backup", l.measureBackup)
+	runCase("follower", l.measureFollower)
 	require.Positive(b, caseCount, "number of cases that match --cases %q", *casePattern)
 }
