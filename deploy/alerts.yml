@@ -66,6 +66,13 @@ groups:
         annotations:
           summary: "{{ $value }} recovered shards reclaim no space."
           description: "Finish the recovery procedure in docs/operations.md, which ends with cpstore confirm-recovery."
+      - alert: CpstoreBackupStale
+        expr: max(cpstore_cluster_backup_age_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The metadata backup is missing, or more than a minute old."
+          description: "Start cpstore backup --follow, or read its log. See docs/backup.md."
       - alert: CpstoreRepairStalled
         expr: max(cpstore_cluster_degraded_stripes) > 0 and max(cpstore_cluster_degraded_stripes) >= max(cpstore_cluster_degraded_stripes offset 30m) unless max(cpstore_cluster_planned_down_nodes) > 0
         for: 30m

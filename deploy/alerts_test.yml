@@ -40,6 +40,23 @@ tests:
         eval_time: 16m
         exp_samples:
           - {labels: '{alertname="CpstoreClockSkew"}', value: 1}
+  - name: a backup is missing, then follows, then stops
+    interval: 1m
+    input_series:
+      - {series: cpstore_cluster_map_epoch, values: 7x30}
+      - {series: cpstore_cluster_backup_age_seconds, values: Inf Inf Inf Inf Inf Inf 8x9 68+60x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="CpstoreBackupStale"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 21m
+        exp_samples:
+          - {labels: '{alertname="CpstoreBackupStale"}', value: 1}
   - name: a shard is read-only
     interval: 1m
     input_series:
