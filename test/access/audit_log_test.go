@@ -112,3 +112,21 @@ func TestDeleteIsLoggedAlthoughItsLeaderLogsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestUndeleteAndVersionDeletionAreLogged(t *testing.T) {
+	runWithAndWithoutTLS(t, func(f *fixture) {
+		ctx := f.Context()
+		store := f.newClient(f.administrator)
+		require.NoError(f, store.CreateBucket(ctx, "kept", client.BucketOptions{Retention: time.Hour}))
+		info, err := store.Put(ctx, "kept", "key", strings.NewReader("content"), client.PutOptions{})
+		require.NoError(f, err)
+		time.Sleep(revocationDelay)
+		require.NoError(f, getError(store.Delete(ctx, "kept", "key", client.DeleteOptions{})))
+		require.NoError(f, getError(store.Undelete(ctx, "kept", "key", client.UndeleteOptions{})))
+		options := client.DeleteVersionOptions{BypassesRetention: true}
+		require.NoError(f, getError(store.DeleteVersion(ctx, "kept", "key", info.VersionID, options)))
+		require.Subset(f, formatAuditLines(f.readAuditLog(f.cluster.ListNodes(config.RoleMetadata)[0])), []string{
+			"delete,operator,user,kept/key", "undelete,operator,user,kept/key", "delete_version,operator,user,kept/key",
+		})
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
@@ -164,4 +165,22 @@ func TestBlockedDiskBlocksNeitherAppendNorClose(t *testing.T) {
 		require.EqualValues(f, 5, f.getDroppedCount())
 		f.log.Close()
 	})
+}
+
+// BenchmarkRecord measures a record from its allocation to its fsync, in batches of 1,000.
+func BenchmarkRecord(b *testing.B) {
+	writer := &streamWriter{
+		files: fileSeries{fs: vfs.Default, directory: b.TempDir(), stream: Overwrites, maxBytes: 64 << 20},
+	}
+	defer writer.files.closeFile()
+	for index := uint64(1); b.Loop(); index++ {
+		writer.enqueueRecord(&Record{
+			LogIndex: index, Action: "overwrite", AccessKey: "CPH5L52ODWXL3XDE3565", AccessKeyName: "pipeline",
+			ClientAddress: "192.0.2.1", Bucket: "runs", BucketID: 1, Key: "seq-17/run-0042/lane-1/reads.fastq.gz",
+			Version: index, PreviousVersion: index - 1, WriteID: [16]byte{1},
+		})
+		if index%1000 == 0 {
+			require.NoError(b, writer.writeRecords(writer.takeRecords()))
+		}
+	}
 }
