@@ -66,7 +66,7 @@ func (s *Server) admitBackup(genesisID uint64, groupID protocol.GroupID) error {
 	view := s.options.Router.View()
 	if genesisID != view.GenesisID() {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-			"the cluster has formed anew: its genesis ID is %d, and that of the backup is %d", view.GenesisID(), genesisID)
+			"the cluster has formed anew: its genesis ID is %d, the backup's is %d", view.GenesisID(), genesisID)
 	}
 	if view.Settings().Revision < protocol.Revision2 {
 		return protocol.Errorf(protocol.Code_STALE_MAP, "a backup needs revision %d", protocol.Revision2)
@@ -91,7 +91,9 @@ func (s *Server) confirmBackupPoint(
 	if err != nil {
 		return nil, err
 	}
-	point.RecoveryEpoch = s.options.Router.View().Group(groupID).GetRecovery().GetEpoch()
+	group := s.options.Router.View().Group(groupID)
+	point.RecoveryEpoch = group.GetRecovery().GetEpoch()
+	point.HasUnconfirmedRecovery = group.HasUnconfirmedRecovery()
 	if groupID != protocol.ControlGroupID {
 		point.ShardTimeMs = s.getShard(groupID).GetStats().ShardTimeMs
 	}
@@ -111,7 +113,6 @@ func (s *Server) handleReadBackupLog(
 	}
 	after := request.After
 	response := &protocol.ReadBackupLogResponse{Latest: latest, LastIndex: after.GetIndex()}
-	response.HasUnconfirmedRecovery = s.options.Router.View().Group(request.GroupId).HasUnconfirmedRecovery()
 	isSameLog := (after != nil) && (after.RecoveryEpoch == latest.RecoveryEpoch) && (after.Index <= latest.Index)
 	response.NeedsSnapshot = !isSameLog
 	if response.NeedsSnapshot || (after.Index == latest.Index) {
@@ -177,16 +178,17 @@ func (s *Server) startBackupTransfer(
 		release()
 		return 0, protocol.Errorf(protocol.Code_UNAVAILABLE, "the control group has not stored the cluster map yet")
 	}
-	header := &protocol.ReadBackupSnapshotResponse{NodeId: transfers.nodeID, TransferId: rand.Uint64() | 1, Point: point}
+	transferID = rand.Uint64() | 1
+	header := &protocol.ReadBackupSnapshotResponse{NodeId: transfers.nodeID, TransferId: transferID, Point: point}
 	chunks := make(chan backupChunk)
-	transfers.chunksByID.Store(header.TransferId, chunks)
+	transfers.chunksByID.Store(transferID, chunks)
 	s.workers.Go(func() {
 		s.sendBackupChunks(connection, export, header, chunks)
 		release()
-		transfers.chunksByID.Delete(header.TransferId)
+		transfers.chunksByID.Delete(transferID)
 		close(chunks)
 	})
-	return header.TransferId, nil
+	return transferID, nil
 }
 
 // sendBackupChunks reads one chunk ahead of the requests.

@@ -29,9 +29,10 @@ type BackupPoint struct {
 	RecoveryEpoch uint64 `protobuf:"varint,2,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	UnixMs        int64  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// At most the shard time at index. 0 for the control group.
-	ShardTimeMs   uint64 `protobuf:"varint,4,opt,name=shard_time_ms,json=shardTimeMs,proto3" json:"shard_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShardTimeMs            uint64 `protobuf:"varint,4,opt,name=shard_time_ms,json=shardTimeMs,proto3" json:"shard_time_ms,omitempty"`
+	HasUnconfirmedRecovery bool   `protobuf:"varint,5,opt,name=has_unconfirmed_recovery,json=hasUnconfirmedRecovery,proto3" json:"has_unconfirmed_recovery,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *BackupPoint) Reset() {
@@ -90,6 +91,13 @@ func (x *BackupPoint) GetShardTimeMs() uint64 {
 		return x.ShardTimeMs
 	}
 	return 0
+}
+
+func (x *BackupPoint) GetHasUnconfirmedRecovery() bool {
+	if x != nil {
+		return x.HasUnconfirmedRecovery
+	}
+	return false
 }
 
 // ReadBackupLogRequest asks a group's leader for the committed entries that follow a copy.
@@ -168,11 +176,10 @@ type ReadBackupLogResponse struct {
 	// The group's present state.
 	Latest *BackupPoint `protobuf:"bytes,1,opt,name=latest,proto3" json:"latest,omitempty"`
 	// The log does not continue the copy.
-	NeedsSnapshot          bool `protobuf:"varint,2,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
-	HasUnconfirmedRecovery bool `protobuf:"varint,3,opt,name=has_unconfirmed_recovery,json=hasUnconfirmedRecovery,proto3" json:"has_unconfirmed_recovery,omitempty"`
+	NeedsSnapshot bool `protobuf:"varint,2,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
 	// The entries up to last_index, as in docs/formats/backup.md. Empty if there are none.
-	Entries       []byte `protobuf:"bytes,4,opt,name=entries,proto3" json:"entries,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Entries       []byte `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,13 +224,6 @@ func (x *ReadBackupLogResponse) GetLatest() *BackupPoint {
 func (x *ReadBackupLogResponse) GetNeedsSnapshot() bool {
 	if x != nil {
 		return x.NeedsSnapshot
-	}
-	return false
-}
-
-func (x *ReadBackupLogResponse) GetHasUnconfirmedRecovery() bool {
-	if x != nil {
-		return x.HasUnconfirmedRecovery
 	}
 	return false
 }
@@ -466,25 +466,25 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\acpstore\"\x87\x01\n" +
+	"\fbackup.proto\x12\acpstore\"\xc1\x01\n" +
 	"\vBackupPoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
 	"\x0erecovery_epoch\x18\x02 \x01(\x04R\rrecoveryEpoch\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\"\n" +
-	"\rshard_time_ms\x18\x04 \x01(\x04R\vshardTimeMs\"\x99\x01\n" +
+	"\rshard_time_ms\x18\x04 \x01(\x04R\vshardTimeMs\x128\n" +
+	"\x18has_unconfirmed_recovery\x18\x05 \x01(\bR\x16hasUnconfirmedRecovery\"\x99\x01\n" +
 	"\x14ReadBackupLogRequest\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\x01 \x01(\x06R\tgenesisId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12*\n" +
 	"\x05after\x18\x03 \x01(\v2\x14.cpstore.BackupPointR\x05after\x12\x1b\n" +
-	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\"\xdf\x01\n" +
+	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\"\xa5\x01\n" +
 	"\x15ReadBackupLogResponse\x12,\n" +
 	"\x06latest\x18\x01 \x01(\v2\x14.cpstore.BackupPointR\x06latest\x12%\n" +
-	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x128\n" +
-	"\x18has_unconfirmed_recovery\x18\x03 \x01(\bR\x16hasUnconfirmedRecovery\x12\x18\n" +
-	"\aentries\x18\x04 \x01(\fR\aentries\x12\x1d\n" +
+	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x12\x18\n" +
+	"\aentries\x18\x03 \x01(\fR\aentries\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x05 \x01(\x04R\tlastIndex\"v\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\"v\n" +
 	"\x19ReadBackupSnapshotRequest\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\x01 \x01(\x06R\tgenesisId\x12\x19\n" +

@@ -29,6 +29,7 @@ func (m *BackupPoint) CloneVT() *BackupPoint {
 	r.RecoveryEpoch = m.RecoveryEpoch
 	r.UnixMs = m.UnixMs
 	r.ShardTimeMs = m.ShardTimeMs
+	r.HasUnconfirmedRecovery = m.HasUnconfirmedRecovery
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -67,7 +68,6 @@ func (m *ReadBackupLogResponse) CloneVT() *ReadBackupLogResponse {
 	r := new(ReadBackupLogResponse)
 	r.Latest = m.Latest.CloneVT()
 	r.NeedsSnapshot = m.NeedsSnapshot
-	r.HasUnconfirmedRecovery = m.HasUnconfirmedRecovery
 	r.LastIndex = m.LastIndex
 	if rhs := m.Entries; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -168,6 +168,9 @@ func (this *BackupPoint) EqualVT(that *BackupPoint) bool {
 	if this.ShardTimeMs != that.ShardTimeMs {
 		return false
 	}
+	if this.HasUnconfirmedRecovery != that.HasUnconfirmedRecovery {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -216,9 +219,6 @@ func (this *ReadBackupLogResponse) EqualVT(that *ReadBackupLogResponse) bool {
 		return false
 	}
 	if this.NeedsSnapshot != that.NeedsSnapshot {
-		return false
-	}
-	if this.HasUnconfirmedRecovery != that.HasUnconfirmedRecovery {
 		return false
 	}
 	if string(this.Entries) != string(that.Entries) {
@@ -354,6 +354,16 @@ func (m *BackupPoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUnconfirmedRecovery {
+		i--
+		if m.HasUnconfirmedRecovery {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ShardTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardTimeMs))
 		i--
@@ -469,24 +479,14 @@ func (m *ReadBackupLogResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.LastIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndex))
 		i--
-		dAtA[i] = 0x28
+		dAtA[i] = 0x20
 	}
 	if len(m.Entries) > 0 {
 		i -= len(m.Entries)
 		copy(dAtA[i:], m.Entries)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Entries)))
 		i--
-		dAtA[i] = 0x22
-	}
-	if m.HasUnconfirmedRecovery {
-		i--
-		if m.HasUnconfirmedRecovery {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
+		dAtA[i] = 0x1a
 	}
 	if m.NeedsSnapshot {
 		i--
@@ -714,6 +714,9 @@ func (m *BackupPoint) SizeVT() (n int) {
 	if m.ShardTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardTimeMs))
 	}
+	if m.HasUnconfirmedRecovery {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -752,9 +755,6 @@ func (m *ReadBackupLogResponse) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.NeedsSnapshot {
-		n += 2
-	}
-	if m.HasUnconfirmedRecovery {
 		n += 2
 	}
 	l = len(m.Entries)
@@ -945,6 +945,26 @@ func (m *BackupPoint) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnconfirmedRecovery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnconfirmedRecovery = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1188,26 +1208,6 @@ func (m *ReadBackupLogResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NeedsSnapshot = bool(v != 0)
 		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasUnconfirmedRecovery", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasUnconfirmedRecovery = bool(v != 0)
-		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Entries", wireType)
 			}
@@ -1241,7 +1241,7 @@ func (m *ReadBackupLogResponse) UnmarshalVT(dAtA []byte) error {
 				m.Entries = []byte{}
 			}
 			iNdEx = postIndex
-		case 5:
+		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastIndex", wireType)
 			}

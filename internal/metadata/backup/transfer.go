@@ -87,16 +87,22 @@ func (c *groupCopier) requestEntries(ctx context.Context, base groupCopy) (*prot
 		GenesisId: c.genesisID, GroupId: c.groupID, After: base.getPoint(), MaxBytes: c.maxLogBytes,
 	}
 	err := c.callLeader(ctx, rpc.Request{Method: protocol.Method_READ_BACKUP_LOG, Message: request, Response: response})
-	isRecovered := base.exists() && (base.RecoveryEpoch != response.Latest.GetRecoveryEpoch())
-	switch {
-	case err != nil:
-		return nil, err
-	case isRecovered && response.HasUnconfirmedRecovery:
-		return nil, errUnconfirmedRecovery
-	case response.NeedsSnapshot:
-		return nil, errNeedsSnapshot
+	if err == nil {
+		err = c.checkRecovery(response.Latest)
 	}
-	return response, nil
+	if (err == nil) && response.NeedsSnapshot {
+		err = errNeedsSnapshot
+	}
+	return response, err
+}
+
+// checkRecovery returns errUnconfirmedRecovery if the state at point must not replace the saved copy.
+func (c *groupCopier) checkRecovery(point *protocol.BackupPoint) error {
+	saved, exists := c.directory.newReader().Groups[c.groupID]
+	if exists && point.GetHasUnconfirmedRecovery() && (saved.RecoveryEpoch != point.RecoveryEpoch) {
+		return errUnconfirmedRecovery
+	}
+	return nil
 }
 
 // readSnapshot returns a new copy in new files, which no manifest names yet. It does not use c.current.
@@ -126,6 +132,9 @@ func (c *groupCopier) readSnapshot(ctx context.Context) (next groupCopy, err err
 // next meanwhile, because the servers may truncate theirs before a large transfer ends.
 func (c *groupCopier) readRows(ctx context.Context, writer *recordWriter, next *groupCopy) error {
 	chunk, err := c.requestRows(ctx, nil)
+	if err == nil {
+		err = c.checkRecovery(chunk.Point)
+	}
 	if err != nil {
 		return err
 	}

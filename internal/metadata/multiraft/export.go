@@ -52,7 +52,9 @@ func (e *RowExport) Close() {
 
 // ExportEntries returns the first entries in [firstIndex, lastIndex], which must be applied, for ApplyExportedEntries:
 // as many as fit in maxBytes, and at least one. The event loop does not wait for the reads.
-func (h *Host) ExportEntries(groupID protocol.GroupID, firstIndex, lastIndex, maxBytes uint64) (_ []byte, count int, err error) {
+func (h *Host) ExportEntries(
+	groupID protocol.GroupID, firstIndex, lastIndex, maxBytes uint64,
+) (_ []byte, count int, err error) {
 	var entryRange raftlog.Range
 	err = h.runInLoop(func() (err error) {
 		g := h.getGroup(groupID)

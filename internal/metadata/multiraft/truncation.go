@@ -133,9 +133,10 @@ func (l *eventLoop) dropOldestSegment() bool {
 		}
 		if index > g.flushedIndex {
 			canDrop, needsFlush = false, needsFlush || g.appliedIndex.Load() >= index
-		} else if !isExpired && l.isNeededByReplicas(g, index) || l.isReplicaCatchingUp(g, index) {
-			canDrop = false
-		} else if !isExpired && (age < getLogRetention(g)) {
+			continue
+		}
+		isRetained := !isExpired && ((age < getLogRetention(g)) || l.isNeededByReplicas(g, index))
+		if isRetained || l.isReplicaCatchingUp(g, index) {
 			canDrop = false
 		}
 	}
