@@ -26,6 +26,7 @@ type recoverFlags struct {
 	backupDirectory          string
 	nodeAddresses            []string
 	isDryRun, isLossAccepted bool
+	allowsEmptyShards        bool
 }
 
 func (a *application) newRecoverCommand() *cobra.Command {
@@ -43,6 +44,8 @@ func (a *application) newRecoverCommand() *cobra.Command {
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "print the plan and change nothing")
 	command.Flags().BoolVar(&flags.isLossAccepted, "accept-data-loss", false,
 		"confirm that the newest acknowledged writes may be lost")
+	command.Flags().BoolVar(&flags.allowsEmptyShards, "allow-empty-shards", false,
+		"give up all objects of each shard that has neither a replica nor a backup")
 	command.Flags().StringArrayVar(&flags.nodeAddresses, "node", nil,
 		"`HOST:PORT` of a server that neither the configuration nor the backup lists; repeatable")
 	return command
@@ -62,7 +65,10 @@ func (a *application) runRecover(ctx context.Context, flags recoverFlags) error 
 	if err != nil {
 		return err
 	}
-	options := recovery.Options{Addresses: slices.Concat(nodeConfig.MetadataAddresses, flags.nodeAddresses)}
+	options := recovery.Options{
+		Addresses:         slices.Concat(nodeConfig.MetadataAddresses, flags.nodeAddresses),
+		AllowsEmptyShards: flags.allowsEmptyShards,
+	}
 	if flags.backupDirectory != "" {
 		options.Backup, err = backup.Open(vfs.Default, flags.backupDirectory)
 		if err != nil {
@@ -108,13 +114,16 @@ func (a *application) printRecoveryPlan(ctx context.Context, options recovery.Op
 }
 
 func (a *application) printGroupPlan(group recovery.GroupPlan) error {
-	source := "the nodes' cached maps"
+	var source string
 	switch group.Source {
 	case recovery.SourceReplica:
 		source = fmt.Sprint("its replica, at log index ", group.LastIndex)
 	case recovery.SourceBackup:
 		source = "the backup of " + group.BackupTime.UTC().Format(time.RFC3339)
 	case recovery.SourceCachedMap:
+		source = "the nodes' cached maps"
+	case recovery.SourceEmpty:
+		source = "nothing: all its objects are LOST"
 	}
 	return a.printResult(group, "%s: on %s, from %s", group.FormatName(), quoteText(group.Server), source)
 }

@@ -213,46 +213,6 @@ func formatDisk(disk admin.DiskStatus) string {
 	return description
 }
 
-func (a *application) newFsckCommand() *cobra.Command {
-	var options admin.CheckOptions
-	command := &cobra.Command{
-		Use:   "fsck",
-		Short: "Check that every object has its fragments, and count orphans",
-		Long:  "Check every object against the storage servers. The exit code is 1 if an object is unreadable.",
-		Args:  cobra.NoArgs,
-		RunE: a.runWithRouter(func(ctx context.Context, router *routing.Router, _ []string) error {
-			bar := a.newCountProgressBar("shards and disks")
-			options.Progress = func(doneCount, totalCount int) { bar.set(int64(doneCount), int64(totalCount)) }
-			result, err := admin.CheckCluster(ctx, router, options)
-			bar.close()
-			if err != nil {
-				return err
-			}
-			var details strings.Builder
-			for _, name := range result.UnreadableObjects {
-				fmt.Fprintf(&details, "unreadable: %s\n", quoteText(name))
-			}
-			for _, disk := range result.UnreachableDisks {
-				fmt.Fprintf(&details, "unreachable: disk %d of %s (%s)\n", disk.ID, quoteText(disk.Node), disk.State)
-			}
-			if result.IndexMismatchCount > 0 {
-				fmt.Fprintf(&details, "inconsistent: %d entries of the index by disk\n", result.IndexMismatchCount)
-			}
-			if result.RetainedObjectCount > 0 {
-				fmt.Fprintf(&details, "retained: %d versions, checked like the objects\n", result.RetainedObjectCount)
-			}
-			err = a.printResult(result, "%s%d objects, %d degraded stripes, %d unreadable objects, %d orphan fragments",
-				&details, result.ObjectCount, result.DegradedStripeCount, result.UnreadableObjectCount, result.OrphanFragmentCount)
-			if err == nil && result.UnreadableObjectCount > 0 {
-				err = fmt.Errorf("%d objects are unreadable", result.UnreadableObjectCount)
-			}
-			return err
-		}),
-	}
-	command.Flags().BoolVar(&options.VerifyData, "verify-data", false, "also read and verify every fragment")
-	return command
-}
-
 func (a *application) newLocateCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "locate BUCKET/KEY",

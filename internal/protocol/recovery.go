@@ -10,3 +10,12 @@ func (g *Group) HasUnconfirmedRecovery() bool {
 
 // GetFirstTerm returns the Raft term of the entry at first_index. r may be nil.
 func (r *Recovery) GetFirstTerm() uint64 { return r.GetFirstIndex() / indexesPerTerm }
+
+// FormatName returns BUCKET/KEY, with the ID of a retained version.
+func (v *UnreadableVersion) FormatName() string {
+	name := v.Bucket + "/" + v.Key
+	if v.RetainedVersionId != 0 {
+		name += " (retained version ID " + FormatVersionID(v.RetainedVersionId) + ")"
+	}
+	return name
+}

@@ -90,6 +90,8 @@ type CheckShardResponse struct {
 	UnreadableObjectCount uint64                 `protobuf:"varint,3,opt,name=unreadable_object_count,json=unreadableObjectCount,proto3" json:"unreadable_object_count,omitempty"`
 	// BUCKET/KEY of some of the unreadable objects.
 	UnreadableObjects []string `protobuf:"bytes,4,rep,name=unreadable_objects,json=unreadableObjects,proto3" json:"unreadable_objects,omitempty"`
+	// All of them. v0.2.0 sends none.
+	UnreadableVersions []*UnreadableVersion `protobuf:"bytes,60,rep,name=unreadable_versions,json=unreadableVersions,proto3" json:"unreadable_versions,omitempty"`
 	// Empty after the last page.
 	Cursor []byte `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Entries that the index by disk lacks, or has in excess of the attempts.
@@ -158,6 +160,13 @@ func (x *CheckShardResponse) GetUnreadableObjects() []string {
 	return nil
 }
 
+func (x *CheckShardResponse) GetUnreadableVersions() []*UnreadableVersion {
+	if x != nil {
+		return x.UnreadableVersions
+	}
+	return nil
+}
+
 func (x *CheckShardResponse) GetCursor() []byte {
 	if x != nil {
 		return x.Cursor
@@ -175,6 +184,75 @@ func (x *CheckShardResponse) GetIndexMismatchCount() uint64 {
 func (x *CheckShardResponse) GetRetainedObjectCount() uint64 {
 	if x != nil {
 		return x.RetainedObjectCount
+	}
+	return 0
+}
+
+type UnreadableVersion struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Bucket  string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key     string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// 0 for a current version.
+	RetainedVersionId uint64 `protobuf:"varint,4,opt,name=retained_version_id,json=retainedVersionId,proto3" json:"retained_version_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *UnreadableVersion) Reset() {
+	*x = UnreadableVersion{}
+	mi := &file_repair_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnreadableVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnreadableVersion) ProtoMessage() {}
+
+func (x *UnreadableVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnreadableVersion.ProtoReflect.Descriptor instead.
+func (*UnreadableVersion) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UnreadableVersion) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *UnreadableVersion) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *UnreadableVersion) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *UnreadableVersion) GetRetainedVersionId() uint64 {
+	if x != nil {
+		return x.RetainedVersionId
 	}
 	return 0
 }
@@ -208,7 +286,7 @@ type RepairReport struct {
 
 func (x *RepairReport) Reset() {
 	*x = RepairReport{}
-	mi := &file_repair_proto_msgTypes[2]
+	mi := &file_repair_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +298,7 @@ func (x *RepairReport) String() string {
 func (*RepairReport) ProtoMessage() {}
 
 func (x *RepairReport) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[2]
+	mi := &file_repair_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +311,7 @@ func (x *RepairReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairReport.ProtoReflect.Descriptor instead.
 func (*RepairReport) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{2}
+	return file_repair_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RepairReport) GetDegradedStripeCount() uint64 {
@@ -322,15 +400,21 @@ const file_repair_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x1f\n" +
 	"\vverify_data\x18\x03 \x01(\bR\n" +
-	"verifyData\"\xd0\x02\n" +
+	"verifyData\"\x9d\x03\n" +
 	"\x12CheckShardResponse\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x122\n" +
 	"\x15degraded_stripe_count\x18\x02 \x01(\x04R\x13degradedStripeCount\x126\n" +
 	"\x17unreadable_object_count\x18\x03 \x01(\x04R\x15unreadableObjectCount\x12-\n" +
-	"\x12unreadable_objects\x18\x04 \x03(\tR\x11unreadableObjects\x12\x16\n" +
+	"\x12unreadable_objects\x18\x04 \x03(\tR\x11unreadableObjects\x12K\n" +
+	"\x13unreadable_versions\x18< \x03(\v2\x1a.cpstore.UnreadableVersionR\x12unreadableVersions\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x120\n" +
 	"\x14index_mismatch_count\x18( \x01(\x04R\x12indexMismatchCount\x122\n" +
-	"\x15retained_object_count\x18\x19 \x01(\x04R\x13retainedObjectCount\"\x8c\x05\n" +
+	"\x15retained_object_count\x18\x19 \x01(\x04R\x13retainedObjectCount\"\x87\x01\n" +
+	"\x11UnreadableVersion\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12.\n" +
+	"\x13retained_version_id\x18\x04 \x01(\x04R\x11retainedVersionId\"\x8c\x05\n" +
 	"\fRepairReport\x122\n" +
 	"\x15degraded_stripe_count\x18\x01 \x01(\x04R\x13degradedStripeCount\x126\n" +
 	"\x17unreadable_stripe_count\x18\x02 \x01(\x04R\x15unreadableStripeCount\x126\n" +
@@ -361,20 +445,22 @@ func file_repair_proto_rawDescGZIP() []byte {
 	return file_repair_proto_rawDescData
 }
 
-var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_repair_proto_goTypes = []any{
 	(*CheckShardRequest)(nil),  // 0: cpstore.CheckShardRequest
 	(*CheckShardResponse)(nil), // 1: cpstore.CheckShardResponse
-	(*RepairReport)(nil),       // 2: cpstore.RepairReport
-	nil,                        // 3: cpstore.RepairReport.UnmovedCountsByDiskIdEntry
+	(*UnreadableVersion)(nil),  // 2: cpstore.UnreadableVersion
+	(*RepairReport)(nil),       // 3: cpstore.RepairReport
+	nil,                        // 4: cpstore.RepairReport.UnmovedCountsByDiskIdEntry
 }
 var file_repair_proto_depIdxs = []int32{
-	3, // 0: cpstore.RepairReport.unmoved_counts_by_disk_id:type_name -> cpstore.RepairReport.UnmovedCountsByDiskIdEntry
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: cpstore.CheckShardResponse.unreadable_versions:type_name -> cpstore.UnreadableVersion
+	4, // 1: cpstore.RepairReport.unmoved_counts_by_disk_id:type_name -> cpstore.RepairReport.UnmovedCountsByDiskIdEntry
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }
@@ -388,7 +474,7 @@ func file_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repair_proto_rawDesc), len(file_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -134,6 +134,56 @@ func TestRecoveryChangesOnlyTheLostGroups(t *testing.T) {
 	})
 }
 
+func TestRecoveryWithoutAnyCopyRestartsShardsEmpty(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		lost := f.putObject("lost", stripedSize)
+		nodes := f.listMetadataNodes()
+		powerOffNodes(nodes)
+		f.emptyNodes(nodes[0])
+		options := f.newRecoveryOptions(nil)
+		options.AllowsEmptyShards = true
+		require.NoError(t, recovery.RecoverGroups(t.Context(), options))
+
+		_, err := f.store.Resolve(t.Context(), bucketName, "lost", lost.WriteID)
+		require.ErrorIs(t, err, client.ErrWriteIDExpired)
+		require.Greater(t, f.putObject("lost", stripedSize).Version, lost.Version)
+		f.requireContents()
+	})
+}
+
+func TestRestoreRefusesANewClusterWithBuckets(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		source := f.copyMetadata()
+		f.emptyNodes(f.listMetadataNodes()...)
+		newStore := f.NewClient("new-client")
+		require.NoError(t, newStore.CreateBucket(t.Context(), "new", client.BucketOptions{}))
+		require.ErrorContains(t, f.recoverGroups(source), "has buckets")
+		require.NoError(t, newStore.DeleteBucket(t.Context(), "new"))
+		time.Sleep(time.Second)
+		require.NoError(t, f.recoverGroups(source))
+	})
+}
+
+// The time of a recovery fences attempts and write IDs, so it must not come from one wrong clock.
+func TestRecoveryIgnoresTheWrongClockOfItsServer(t *testing.T) {
+	for _, offset := range []time.Duration{-5 * time.Hour, 5 * time.Hour} {
+		t.Run(offset.String(), func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) {
+				source := f.copyMetadata()
+				lost := f.putObject("lost", stripedSize)
+				nodes := f.listMetadataNodes()
+				powerOffNodes(nodes)
+				nodes[0].SetClockOffset(offset)
+				f.emptyNodes(nodes[0])
+				require.NoError(t, f.recoverGroups(source))
+				_, err := f.store.Resolve(t.Context(), bucketName, "lost", lost.WriteID)
+				require.ErrorIs(t, err, client.ErrWriteIDExpired)
+				f.putObject("lost", stripedSize)
+			})
+		})
+	}
+}
+
 func TestRecoveryTakesTheLaterOfTwoSurvivors(t *testing.T) {
 	configure := func(options *simcluster.Options) { options.MetadataCount, options.Settings.ReplicaCount = 5, 5 }
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {

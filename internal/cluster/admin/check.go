@@ -34,6 +34,8 @@ type CheckOptions struct {
 	VerifyData bool
 	// Progress, if set, is called after each shard and each disk. The calls are serialized.
 	Progress func(doneCount, totalCount int)
+	// OnUnreadable, if set, receives every unreadable version, in no order. It is serialized with Progress.
+	OnUnreadable func(*protocol.UnreadableVersion)
 }
 
 // CheckResult is the outcome of CheckCluster. It is not a snapshot: writes in progress count as orphans.
@@ -125,6 +127,11 @@ func (c *checker) checkShard(ctx context.Context, shardID protocol.ShardID) erro
 			result.UnreadableObjectCount += page.UnreadableObjectCount
 			listedCount := min(len(page.UnreadableObjects), maxListedObjects-len(result.UnreadableObjects))
 			result.UnreadableObjects = append(result.UnreadableObjects, page.UnreadableObjects[:listedCount]...)
+			if c.options.OnUnreadable != nil {
+				for _, version := range page.UnreadableVersions {
+					c.options.OnUnreadable(version)
+				}
+			}
 		})
 	}
 	return nil

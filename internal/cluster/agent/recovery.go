@@ -22,11 +22,17 @@ func (a *Agent) handleGetCachedMap(context.Context, *rpc.Call, *protocol.Empty) 
 func (a *Agent) handleInstallMap(
 	_ context.Context, _ *rpc.Call, request *protocol.InstallMapRequest,
 ) (rpc.Message, error) {
-	if (request.Map.GetSettings() == nil) || (request.Map.BaseEpoch != 0) {
+	if (request.Map.GetEpoch() == 0) || (request.Map.Settings == nil) || (request.Map.BaseEpoch != 0) {
 		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "the cluster map is incomplete")
 	}
 	view := a.options.Router.View()
 	if !view.IsForeign(request.Map) {
+		// Two coordinators can derive different maps with one epoch. At most one of them may reach a majority.
+		isSameEpoch := view.Epoch() == request.Map.Epoch
+		if isSameEpoch && !slices.EqualFunc(view.Groups(), request.Map.Groups, (*protocol.Group).EqualVT) {
+			return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+				"node %q has the map of a concurrent recovery", a.options.NodeName)
+		}
 		a.options.Router.Install(request.Map)
 		return nil, a.saveMap()
 	}

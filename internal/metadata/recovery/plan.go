@@ -19,6 +19,7 @@ const (
 	SourceReplica   Source = "replica"
 	SourceBackup    Source = "backup"
 	SourceCachedMap Source = "cached_map"
+	SourceEmpty     Source = "empty"
 )
 
 // Plan lists the groups that lack a majority.
@@ -63,7 +64,7 @@ type planner struct {
 	groupCounts map[*server]int
 }
 
-// buildPlan fails, rather than recover a part of the cluster, if a shard has no copy.
+// buildPlan fails if a shard has no copy, unless that is allowed.
 func (c *coordinator) buildPlan(s *survey) (*Plan, error) {
 	plan := &Plan{}
 	for _, node := range s.listWitnesses() {
@@ -87,14 +88,15 @@ func (c *coordinator) buildPlan(s *survey) (*Plan, error) {
 			continue
 		}
 		groupPlan := p.planGroup(group)
-		if (groupPlan.Source == SourceCachedMap) && (group.Id != protocol.ControlGroupID) {
+		if (groupPlan.Source == SourceEmpty) && !c.AllowsEmptyShards {
 			missingShardIDs = append(missingShardIDs, group.Id)
 		}
 		plan.Groups = append(plan.Groups, groupPlan)
 	}
 	if len(missingShardIDs) > 0 {
 		return nil, fmt.Errorf("shards %v have no replica on the servers that answer, and no copy in a backup; "+
-			"pass --backup, or start one of %q", missingShardIDs, plan.SilentServers)
+			"pass --backup, start one of %q, or give up their objects with --allow-empty-shards",
+			missingShardIDs, plan.SilentServers)
 	}
 	return plan, nil
 }
@@ -109,7 +111,10 @@ func (p *planner) listTargets() []*server {
 }
 
 func (p *planner) planGroup(group *protocol.Group) GroupPlan {
-	plan := GroupPlan{GroupID: group.Id, Source: SourceCachedMap}
+	plan := GroupPlan{GroupID: group.Id, Source: SourceEmpty}
+	if group.Id == protocol.ControlGroupID {
+		plan.Source = SourceCachedMap
+	}
 	// An interrupted import leaves a replica with a part of the backup.
 	isPartial := func(copied replica) bool {
 		return (copied.LastIndex == multiraft.ImportIndex) && !slices.Contains(copied.VoterIds, copied.ReplicaId)

@@ -43,6 +43,8 @@ type Options struct {
 	Addresses []string
 	// Backup may be nil.
 	Backup *backup.Reader
+	// AllowsEmptyShards restarts a shard without any copy as an empty one.
+	AllowsEmptyShards bool
 	// WallClock defaults to time.Now.
 	WallClock func() time.Time
 	// OnGroupRecovered, if set, is called for each group as it starts to serve. The calls are serialized.

@@ -119,13 +119,16 @@ func (p *checkedPage) scanObjects() (objects []shard.ObjectRecord, err error) {
 	return objects, err
 }
 
-func (p *checkedPage) formatObjectName(object shard.ObjectRecord) string {
-	bucketName := cmp.Or(p.options.Router.View().Bucket(object.BucketID).GetName(), fmt.Sprint("#", object.BucketID))
-	name := bucketName + "/" + object.Key
-	if object.RetainedVersionID != 0 {
-		name += " (retained version ID " + protocol.FormatVersionID(object.RetainedVersionID) + ")"
+func (p *checkedPage) addUnreadable(object shard.ObjectRecord) {
+	version := &protocol.UnreadableVersion{
+		Bucket: cmp.Or(p.options.Router.View().Bucket(object.BucketID).GetName(), fmt.Sprint("#", object.BucketID)),
+		Key:    object.Key, Version: object.Version, RetainedVersionId: object.RetainedVersionID,
 	}
-	return name
+	p.response.UnreadableObjectCount++
+	p.response.UnreadableVersions = append(p.response.UnreadableVersions, version)
+	if len(p.response.UnreadableObjects) < maxListedObjects {
+		p.response.UnreadableObjects = append(p.response.UnreadableObjects, version.FormatName())
+	}
 }
 
 // checkObjects counts objects. It inspects their stripes again only if some stripe was unreadable, to name them.
@@ -144,9 +147,7 @@ func (p *checkedPage) checkObjects(ctx context.Context) error {
 	}
 	for _, object := range objects {
 		if slices.ContainsFunc(inspections[:len(object.Stripes)], isUnreadable) {
-			if p.response.UnreadableObjectCount++; len(p.response.UnreadableObjects) < maxListedObjects {
-				p.response.UnreadableObjects = append(p.response.UnreadableObjects, p.formatObjectName(object))
-			}
+			p.addUnreadable(object)
 		}
 		inspections = inspections[len(object.Stripes):]
 	}

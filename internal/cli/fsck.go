@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+func (a *application) newFsckCommand() *cobra.Command {
+	var options admin.CheckOptions
+	var listsUnreadable bool
+	command := &cobra.Command{
+		Use:   "fsck",
+		Short: "Check that every object has its fragments, and count orphans",
+		Long:  "Check every object against the storage servers. The exit code is 1 if an object is unreadable.",
+		Args:  cobra.NoArgs,
+		RunE: a.runWithRouter(func(ctx context.Context, router *routing.Router, _ []string) error {
+			bar := a.newCountProgressBar("shards and disks")
+			options.Progress = func(doneCount, totalCount int) { bar.set(int64(doneCount), int64(totalCount)) }
+			var outputError error
+			if listsUnreadable {
+				options.OnUnreadable = func(version *protocol.UnreadableVersion) {
+					outputError = cmp.Or(outputError, a.printUnreadable(version))
+				}
+			}
+			result, err := admin.CheckCluster(ctx, router, options)
+			bar.close()
+			err = cmp.Or(err, outputError)
+			if err != nil {
+				return err
+			}
+			var details strings.Builder
+			if !listsUnreadable {
+				for _, name := range result.UnreadableObjects {
+					fmt.Fprintf(&details, "unreadable: %s\n", quoteText(name))
+				}
+			}
+			for _, disk := range result.UnreachableDisks {
+				fmt.Fprintf(&details, "unreachable: disk %d of %s (%s)\n", disk.ID, quoteText(disk.Node), disk.State)
+			}
+			if result.IndexMismatchCount > 0 {
+				fmt.Fprintf(&details, "inconsistent: %d entries of the index by disk\n", result.IndexMismatchCount)
+			}
+			if result.RetainedObjectCount > 0 {
+				fmt.Fprintf(&details, "retained: %d versions, checked like the objects\n", result.RetainedObjectCount)
+			}
+			err = a.printResult(result, "%s%d objects, %d degraded stripes, %d unreadable objects, %d orphan fragments",
+				&details, result.ObjectCount, result.DegradedStripeCount, result.UnreadableObjectCount, result.OrphanFragmentCount)
+			if err == nil && result.UnreadableObjectCount > 0 {
+				err = fmt.Errorf("%d objects are unreadable", result.UnreadableObjectCount)
+			}
+			return err
+		}),
+	}
+	command.Flags().BoolVar(&options.VerifyData, "verify-data", false, "also read and verify every fragment")
+	command.Flags().BoolVar(&listsUnreadable, "list-unreadable", false,
+		"print a line for every unreadable version, instead of naming 100")
+	return command
+}
+
+func (a *application) printUnreadable(version *protocol.UnreadableVersion) error {
+	result := map[string]any{"bucket": version.Bucket, "key": version.Key, "version": version.Version}
+	if version.RetainedVersionId != 0 {
+		result["retained_version_id"] = protocol.FormatVersionID(version.RetainedVersionId)
+	}
+	return a.printResult(result, "unreadable: %s", quoteText(version.FormatName()))
+}
