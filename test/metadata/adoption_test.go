@@ -3,6 +3,7 @@ package metadata_test
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
@@ -176,5 +178,54 @@ func TestRecoveryDeletesNothingUntilItIsConfirmed(t *testing.T) {
 		require.NoError(t, f.confirmRecovery(false))
 		require.Zero(t, f.waitForHealthyStatus().UnconfirmedRecoveryShardCount)
 		f.requireReclaimed()
+	})
+}
+
+func TestRecoveryAdoptsRetainedVersionsAndListsEveryUnreadableVersion(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureShortTimers(options)
+		options.StorageCount = 9
+		options.Settings.ShardCount = 1
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		ctx := t.Context()
+		require.NoError(t, f.store.CreateBucket(ctx, "retaining", client.BucketOptions{Retention: time.Hour}))
+		content := testutil.GenerateBytes(200_000)
+		var versions []client.ObjectInfo
+		for range 3 {
+			version, err := f.store.Put(ctx, "retaining", "key", bytes.NewReader(content), client.PutOptions{})
+			require.NoError(t, err)
+			versions = append(versions, version)
+		}
+		expectedNames := []string{fmt.Sprintf("retaining/key (retained version ID %s)", versions[0].VersionID)}
+		for index := range 120 {
+			expectedNames = append(expectedNames, bucketName+"/"+f.putObject(fmt.Sprint(index), stripedSize).Key)
+		}
+		backup := f.copyMetadata()
+		deletion := client.DeleteVersionOptions{BypassesRetention: true}
+		_, err := f.store.DeleteVersion(ctx, "retaining", "key", versions[0].VersionID, deletion)
+		require.NoError(t, err)
+		for key := range f.contents {
+			_, err := f.store.Delete(ctx, bucketName, key, client.DeleteOptions{})
+			require.NoError(t, err)
+		}
+		f.retireStorageNodes(1, 2, 3)
+		time.Sleep(30 * time.Second)
+
+		f.restoreMetadata(backup)
+		time.Sleep(30 * time.Second)
+		var names []string
+		addName := func(version *protocol.UnreadableVersion) { names = append(names, version.FormatName()) }
+		result, err := admin.CheckCluster(ctx, f.router, admin.CheckOptions{OnUnreadable: addName})
+		require.NoError(t, err)
+		require.ElementsMatch(t, expectedNames, names)
+		require.EqualValues(t, len(expectedNames), result.DegradedStripeCount)
+		require.EqualValues(t, 2*6, result.FragmentCount, "moved fragments must be adopted in place")
+		reader, err := f.store.Get(ctx, "retaining", "key", client.GetOptions{VersionID: versions[1].VersionID})
+		require.NoError(t, err)
+		defer reader.Close()
+		retainedContent, err := io.ReadAll(reader)
+		require.NoError(t, err)
+		require.Equal(t, content, retainedContent)
 	})
 }

@@ -20,12 +20,8 @@ const operatorHost = "operator"
 
 // newRecoveryOptions returns the options of `cpstore recover`. source may be nil.
 func (f *fixture) newRecoveryOptions(source *backup.Reader) recovery.Options {
-	clientConfig := f.listMetadataNodes()[0].Config.GetClientConfig()
-	clientConfig.Dial = f.Network.Host(operatorHost).Dial
-	router, err := clientConfig.NewRouter(nil)
-	require.NoError(f.t, err)
-	f.t.Cleanup(router.Close)
-	return recovery.Options{Router: router, Addresses: slices.Clone(clientConfig.MetadataAddresses), Backup: source}
+	addresses := slices.Clone(f.listMetadataNodes()[0].Config.MetadataAddresses)
+	return recovery.Options{Router: f.NewNodeRouter(operatorHost), Addresses: addresses, Backup: source}
 }
 
 func (f *fixture) recoverGroups(source *backup.Reader) error {

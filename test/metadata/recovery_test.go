@@ -141,6 +141,7 @@ func TestRecoveryWithoutAnyCopyRestartsShardsEmpty(t *testing.T) {
 		powerOffNodes(nodes)
 		f.emptyNodes(nodes[0])
 		options := f.newRecoveryOptions(nil)
+		options.Addresses = append(options.Addresses, f.GetNode("storage-1").Config.Address)
 		options.AllowsEmptyShards = true
 		require.NoError(t, recovery.RecoverGroups(t.Context(), options))
 

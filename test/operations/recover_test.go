@@ -150,7 +150,7 @@ func TestRecoverFromOldBackup(t *testing.T) {
 	d.waitUntilSearchEnds()
 	require.Contains(t, d.run("confirm-recovery").Stderr, "the recovery is incomplete")
 	// Step 6.
-	output := d.run("fsck").Stdout
+	output := d.run("fsck", "--list-unreadable").Stdout
 	require.Contains(t, output, "unreadable: "+bucketName+"/deleted")
 	require.Contains(t, output, " 1 unreadable objects")
 	d.runSuccessfully("rm", bucketName+"/deleted")

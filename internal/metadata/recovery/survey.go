@@ -110,7 +110,8 @@ func (c *coordinator) surveyNodes(ctx context.Context) (*survey, error) {
 		}
 	}
 	if s.view == nil {
-		return nil, errors.Join(errors.New("no node has a cluster map; start the servers, or pass --backup"), s.lastFailure)
+		const advice = "start them, pass --backup, or pass --node with the address of a storage server"
+		return nil, errors.Join(errors.New("no metadata server has a cluster map; "+advice), s.lastFailure)
 	}
 	c.view = s.view
 	s.indexReplicas()

@@ -196,6 +196,16 @@ func (c *Cluster) NewRouter(host string) *routing.Router {
 	return router
 }
 
+// NewNodeRouter returns a router with the node credential, as `cpstore recover` uses.
+func (c *Cluster) NewNodeRouter(host string) *routing.Router {
+	clientConfig := c.ListNodes(config.RoleMetadata)[0].Config.GetClientConfig()
+	clientConfig.Dial = c.Network.Host(host).Dial
+	router, err := clientConfig.NewRouter(nil)
+	require.NoError(c.t, err)
+	c.t.Cleanup(router.Close)
+	return router
+}
+
 // GetStatus returns the cluster's status, as seen from the host "admin".
 func (c *Cluster) GetStatus() (*admin.Status, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)

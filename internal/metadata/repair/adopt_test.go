@@ -1,0 +1,35 @@
+package repair_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
+)
+
+func TestRecoveryAdoptsFragmentsThatMovedToHardDisks(t *testing.T) {
+	var servers tieredServers
+	runWithCluster(t, servers.configureCluster, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Second)
+		f.requireClass("object-0", placement.Flash)
+		nodes := f.ListNodes(config.RoleMetadata)
+		nodes[0].Kill()
+		servers.isFull[placement.Flash].Store(true)
+		time.Sleep(4 * time.Minute)
+		require.EqualValues(t, 6*objectCount, f.checkCluster(false).FragmentCount)
+		f.requireClass("object-0", placement.HardDisk)
+
+		nodes[1].Kill()
+		nodes[2].Kill()
+		require.NoError(t, nodes[0].Start())
+		options := recovery.Options{Router: f.NewNodeRouter("operator"), Addresses: nodes[0].Config.MetadataAddresses}
+		require.NoError(t, recovery.RecoverGroups(t.Context(), options))
+		f.waitUntilRepaired(time.Minute)
+		f.requireReadable()
+		require.EqualValues(t, 6*objectCount, f.checkCluster(false).FragmentCount, "adoption must copy no fragment")
+	})
+}
