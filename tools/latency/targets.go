@@ -32,6 +32,8 @@ func listTargetBenchmarks() []runner.Benchmark {
 		newBenchmark("Target/Watch/delay/one-prefix", benchmarkWatchLatency, onePrefixFlags),
 		newBenchmark("Target/Watch/throughput/own-prefixes", benchmarkWatchThroughput, nil),
 		newBenchmark("Target/Watch/throughput/one-prefix", benchmarkWatchThroughput, onePrefixFlags),
+		newBenchmark("Target/Watch/cpu/own-prefixes", benchmarkWatchCPU, nil),
+		newBenchmark("Target/Watch/cpu/one-prefix", benchmarkWatchCPU, onePrefixFlags),
 	}
 }
 

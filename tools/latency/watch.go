@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/bench"
@@ -65,6 +66,28 @@ func benchmarkWatchThroughput(b *testing.B, flags []string) {
 	b.ReportMetric(afterRate, "after-ops/s")
 	reportAtLeast(b, "throughput-%", 200*watchedRate/(beforeRate+afterRate), 95)
 	reportFailures(b, watched)
+}
+
+// benchmarkWatchCPU measures the share of the cores that the watchers and their servers take from a CPU-bound load.
+// On an otherwise idle cluster that is far less noisy than a difference of throughputs.
+func benchmarkWatchCPU(b *testing.B, flags []string) {
+	c := startCluster(b, nil)
+	var servers procfs.Procs
+	for _, node := range c.Nodes {
+		server, err := procfs.NewProc(node.PID)
+		require.NoError(b, err)
+		servers = append(servers, server)
+	}
+	idleCores := measureCores(b, servers, *warmup)
+	watchers := c.startWatchers(flags)
+	watchers.waitForWarmup()
+	time.Sleep(*warmup - time.Second)
+	serverCores := measureCores(b, servers, *duration/2) - idleCores
+	clientCores := measureCores(b, watchers.listGenerators(), *duration/2)
+	b.ReportMetric(serverCores, "server-cores")
+	b.ReportMetric(clientCores, "client-cores")
+	reportAtMost(b, "cpu-%", 100*(serverCores+clientCores)/float64(len(getAffinity(b))), 5)
+	reportFailures(b, watchers.waitForResult())
 }
 
 // computeMeanRate returns the operations per second in the duration that begins at offset.
