@@ -149,7 +149,7 @@ func (a *application) newWaitCommand() *cobra.Command {
 		afterVersion, err = strconv.ParseUint(text, 10, 64)
 		return err
 	})
-	command.Flags().DurationVar(&timeout, "timeout", 0, "fail after this long (default: never)")
+	command.Flags().Var((*longDuration)(&timeout), "timeout", "fail after this long (default: never)")
 	return command
 }
 

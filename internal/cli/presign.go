@@ -36,7 +36,8 @@ func (a *application) newPresignCommand() *cobra.Command {
 		}),
 	}
 	flags := command.Flags()
-	flags.DurationVar(&options.Lifetime, "expires", client.DefaultPresignLifetime, "lifetime of the URL, up to 168h")
+	options.Lifetime = client.DefaultPresignLifetime
+	flags.Var((*longDuration)(&options.Lifetime), "expires", "lifetime of the URL, up to 7d")
 	flags.StringVar(&options.Method, "method", http.MethodGet, "GET, HEAD or PUT")
 	flags.StringVar(&options.Endpoint, "endpoint", "",
 		"URL of a gateway or load balancer (default: a gateway's public_url)")

@@ -12,8 +12,10 @@ func TestPresign(t *testing.T) {
 		f.runCommand(exitNotFound, "presign", "runs/a b", endpoint)
 		f.runCommand(exitSuccess, "presign", "runs/a b", endpoint, "--method=put")
 		f.runCommand(exitSuccess, "put", "-", "runs/a b")
-		output := f.runCommand(exitSuccess, "presign", "runs/a b", endpoint, "--expires=168h")
-		require.Regexp(t, `^https://s3\.test/runs/a%20b\?\S*X-Amz-Expires=604800\S*\n$`, output.stdout)
+		for _, flag := range []string{"--expires=168h", "--expires=7d"} {
+			output := f.runCommand(exitSuccess, "presign", "runs/a b", endpoint, flag)
+			require.Regexp(t, `^https://s3\.test/runs/a%20b\?\S*X-Amz-Expires=604800\S*\n$`, output.stdout)
+		}
 		for _, flag := range []string{
 			"--expires=169h", "--expires=-1s", "--method=DELETE", "--endpoint=s3.test:443", endpoint + "/runs",
 		} {

@@ -140,7 +140,7 @@ func (a *application) newDownloadCommand() *cobra.Command {
 	flags.StringArrayVar(&options.Include, "include", nil, includeUsage)
 	addVersionIDFlag(command, &options.ManifestVersionID, "use the retained version of the manifest with this `ID`")
 	flags.BoolVar(&options.Wait, "wait", false, "wait until the manifest exists")
-	flags.DurationVar(&options.WaitTimeout, "timeout", 0, "wait for the manifest, but at most this long")
+	flags.Var((*longDuration)(&options.WaitTimeout), "timeout", "wait for the manifest, but at most this long")
 	flags.IntVar(&options.Concurrency, "concurrency", 0, concurrencyUsage)
 	return command
 }

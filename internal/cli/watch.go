@@ -12,8 +12,11 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 )
 
-// idleSaveInterval keeps the cursor file of an idle watch recent, so that a restart needs no scan of the prefix.
-const idleSaveInterval = 5 * time.Second
+const (
+	// idleSaveInterval keeps the cursor file of an idle watch recent, so that a restart needs no scan of the prefix.
+	idleSaveInterval  = 5 * time.Second
+	pipeCheckInterval = time.Second
+)
 
 func (a *application) newWatchCommand() *cobra.Command {
 	var options client.WatchOptions
@@ -64,16 +67,33 @@ func (a *application) runWatch(
 		if err != nil {
 			return err
 		}
+		// Otherwise `watch | head -n 1` would run until a second commit.
+		if isBrokenPipe(a.stdout) {
+			return nil
+		}
 	}
 	return ctx.Err()
 }
 
-// printNextObjects prints nothing, and succeeds, if ctx ends or idleSaveInterval passes first.
-func (a *application) printNextObjects(ctx context.Context, watcher *client.Watcher) error {
+// readNextObjects returns nothing, and succeeds, if ctx ends, idleSaveInterval passes or the output is closed first.
+func (a *application) readNextObjects(ctx context.Context, watcher *client.Watcher) ([]client.ObjectInfo, error) {
 	ctx, cancel := context.WithTimeout(ctx, idleSaveInterval)
 	defer cancel()
-	objects, err := watcher.ReadObjects(ctx)
-	if (err != nil) && (ctx.Err() == nil) {
+	for (ctx.Err() == nil) && !isBrokenPipe(a.stdout) {
+		readCtx, cancelRead := context.WithTimeout(ctx, pipeCheckInterval)
+		objects, err := watcher.ReadObjects(readCtx)
+		isInterrupted := (err != nil) && (readCtx.Err() != nil)
+		cancelRead()
+		if !isInterrupted {
+			return objects, err
+		}
+	}
+	return nil, nil
+}
+
+func (a *application) printNextObjects(ctx context.Context, watcher *client.Watcher) error {
+	objects, err := a.readNextObjects(ctx, watcher)
+	if err != nil {
 		return err
 	}
 	for _, object := range objects {

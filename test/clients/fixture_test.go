@@ -42,6 +42,7 @@ func TestClients(t *testing.T) {
 		"aws-crt":     testAWSCRT,
 		"javascript":  testJavaScriptSDK,
 		"curl":        testCurl,
+		"duckdb":      testDuckDBRequests,
 		"igv":         testIGV,
 		"samtools":    testSamtools,
 	}
