@@ -95,7 +95,7 @@ func (c *lookupCall) start() {
 }
 
 func (c *lookupCall) allowsProvisionalRead() bool {
-	isWorthwhile := c.server.host.HasSlowRounds() && !c.server.host.IsCongested()
+	isWorthwhile := c.server.host.HasSlowRounds() && !c.server.host.IsBusy()
 	isSelected := false
 	for index := range c.lookups {
 		request := c.lookups[index].request

@@ -181,7 +181,7 @@ func (f *lookupForwarder) callLeader(batch *lookupBatch) ([]*protocol.LookupResu
 func (f *lookupForwarder) relayProvisionalStripes(batch *lookupBatch, encoded []byte) {
 	provisional := &protocol.ProvisionalStripes{}
 	err := provisional.UnmarshalVT(encoded)
-	if err != nil || len(provisional.Stripes) != len(batch.lookups) || f.server.host.IsCongested() {
+	if err != nil || len(provisional.Stripes) != len(batch.lookups) || f.server.host.IsBusy() {
 		return
 	}
 	for _, forwarded := range batch.calls {

@@ -22,8 +22,10 @@ type round struct {
 	id           uint64
 	batches      []readBatch
 	pendingCount int
-	// startTime is zero once the round has had a response.
-	startTime time.Time
+	startTime    time.Time
+	hasResponse  bool
+	// quorumNodeIDs is nil unless the round was first sent only to these peers.
+	quorumNodeIDs []protocol.NodeID
 }
 
 type confirmationState struct {
@@ -36,12 +38,18 @@ type confirmationState struct {
 	lastStartTime      time.Time
 	overlapDelay       time.Duration
 	requests           map[protocol.NodeID]*confirmRequest
+	roundHedging
 }
 
 type confirmRequest struct{ batch []byte }
 
 func (c *confirmationState) initialize() {
 	c.rounds, c.requests = map[uint64]*round{}, map[protocol.NodeID]*confirmRequest{}
+	c.lastConfirmedRoundIDs = map[protocol.NodeID]uint64{}
+}
+
+func (c *confirmationState) getOverlapDelay() time.Duration {
+	return max(c.overlapDelay, minOverlapDelay)
 }
 
 // isConfirmed reports whether a quorum, the leader included, has confirmed the term of batch.
@@ -55,7 +63,7 @@ func (batch *readBatch) isConfirmed() bool {
 // never joins a round that was already sent. The caller holds the mutex.
 func (r *readTracker) startRound() {
 	c := &r.confirmation
-	isHeld := c.isAwaitingResponse && (time.Since(c.lastStartTime) < max(c.overlapDelay, minOverlapDelay))
+	isHeld := c.isAwaitingResponse && (time.Since(c.lastStartTime) < c.getOverlapDelay())
 	if isHeld || (len(r.queuedGroups) == 0) {
 		return
 	}
@@ -75,7 +83,8 @@ func (r *readTracker) startRound() {
 		c.rounds[started.id], c.isAwaitingResponse = started, true
 		started.startTime = time.Now()
 		c.lastStartTime = started.startTime
-		r.sendRound(started)
+		r.sendFirstRequests(started)
+		r.host.metrics.readRounds.Inc()
 	}
 }
 
@@ -96,7 +105,8 @@ func (r *readTracker) settleBatch(round *round, batch *readBatch) {
 	}
 }
 
-func (r *readTracker) sendRound(round *round) {
+// sendRound asks the selected voters of the round's unconfirmed groups, and returns their nodes.
+func (r *readTracker) sendRound(round *round, isSelected func(protocol.NodeID) bool) (nodeIDs []protocol.NodeID) {
 	h, requests := r.host, r.confirmation.requests
 	for slot := range round.batches {
 		batch := &round.batches[slot]
@@ -105,7 +115,8 @@ func (r *readTracker) sendRound(round *round) {
 		}
 		for _, replicaID := range batch.view.configuration.replicaIDs {
 			nodeID := getNodeID(replicaID)
-			if nodeID == getNodeID(batch.group.ReplicaID) || !batch.view.configuration.isVoter(replicaID) {
+			isLocal := nodeID == getNodeID(batch.group.ReplicaID)
+			if isLocal || !batch.view.configuration.isVoter(replicaID) || !isSelected(nodeID) {
 				continue
 			}
 			request := requests[nodeID]
@@ -123,9 +134,10 @@ func (r *readTracker) sendRound(round *round) {
 		if len(request.batch) > 0 {
 			h.options.Transport.Send(nodeID, h.finishBatch(request.batch, nodeID, kindConfirmRequest, 0))
 			request.batch = request.batch[:0]
+			nodeIDs = append(nodeIDs, nodeID)
 		}
 	}
-	h.metrics.readRounds.Inc()
+	return nodeIDs
 }
 
 // answerConfirmRequest confirms each named replica that is here and has not entered a
@@ -152,9 +164,9 @@ func (r *readTracker) receiveResponse(nodeID protocol.NodeID, body []byte) error
 	incarnation, roundID := decoder.ReadUint(), decoder.ReadUint()
 	r.mutex.Lock()
 	if round := r.confirmation.rounds[roundID]; round != nil && incarnation == r.host.incarnation {
-		if !round.startTime.IsZero() {
+		if !round.hasResponse {
 			r.recordRoundLatency(time.Since(round.startTime))
-			round.startTime = time.Time{}
+			round.hasResponse = true
 		}
 		for decoder.HasMore() {
 			slot, replicaID := decoder.ReadUint(), protocol.NewReplicaID(nodeID, uint32(decoder.ReadUint32()))
@@ -162,6 +174,7 @@ func (r *readTracker) receiveResponse(nodeID protocol.NodeID, body []byte) error
 				decoder.Fail()
 			} else if batch := &round.batches[slot]; batch.callbacks != nil && !slices.Contains(batch.confirmedBy, replicaID) {
 				batch.confirmedBy = append(batch.confirmedBy, replicaID)
+				r.confirmation.recordConfirmation(nodeID, roundID)
 				r.settleBatch(round, batch)
 			}
 		}
@@ -202,7 +215,7 @@ func (r *readTracker) retryRounds(tickCount int64) {
 	for _, round := range r.confirmation.rounds {
 		r.settleRound(round)
 		if age := tickCount - round.batches[0].tick; round.pendingCount > 0 && age >= 2 && age&(age-1) == 0 {
-			r.sendRound(round)
+			r.sendRound(round, selectAllPeers)
 		}
 	}
 	r.confirmation.isAwaitingResponse = false

@@ -10,6 +10,7 @@ const (
 	slowRoundLatency  = 400 * time.Microsecond
 	minSlowRoundCount = 64
 	// The number of pending reads is their rate times their latency, and so rises with either kind of congestion.
+	busyReadCount      = 16
 	congestedReadCount = 32
 )
 
@@ -27,9 +28,14 @@ func (r *readTracker) recordRoundLatency(latency time.Duration) {
 // HasSlowRounds reports whether a confirmation takes long enough that overlapping it is worth a message.
 func (h *Host) HasSlowRounds() bool { return h.reads.slowRoundCount.Load() >= minSlowRoundCount }
 
-// IsCongested reports whether so many reads are pending that this host should send no optional messages.
-func (h *Host) IsCongested() bool {
+// IsBusy reports whether so many reads are pending that this host should send no optional messages.
+func (h *Host) IsBusy() bool { return h.countPendingReads() >= busyReadCount }
+
+// IsCongested reports whether so many reads are pending that other servers should take some of this host's lookups.
+func (h *Host) IsCongested() bool { return h.countPendingReads() >= congestedReadCount }
+
+func (h *Host) countPendingReads() int {
 	h.reads.mutex.Lock()
 	defer h.reads.mutex.Unlock()
-	return h.reads.pendingCount >= congestedReadCount
+	return h.reads.pendingCount
 }
