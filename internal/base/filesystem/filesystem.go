@@ -67,6 +67,9 @@ type CachedFile interface {
 	Prefetch(offset, length int64) error
 	// StartReadAhead queues the reads of a range that is not in the page cache, in order.
 	StartReadAhead(offset, length int64)
+	// WriteUncachedAt is WriteVectorAt, but bypasses the page cache if the file system allows that and each buffer
+	// consists of whole pages of memory. It too requires SyncData.
+	WriteUncachedAt(buffers [][]byte, offset int64) error
 	// GetDescriptor returns the file descriptor, which is valid until Close.
 	GetDescriptor() int
 }

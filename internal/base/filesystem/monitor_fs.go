@@ -203,6 +203,11 @@ func (f *monitoredCachedFile) Prefetch(offset, length int64) error {
 	return f.cached.Prefetch(offset, length)
 }
 
+func (f *monitoredCachedFile) WriteUncachedAt(buffers [][]byte, offset int64) error {
+	defer f.monitor.writes.beginCall().Add(-1)
+	return f.cached.WriteUncachedAt(buffers, offset)
+}
+
 func (f *monitoredCachedFile) GetDescriptor() int { return f.cached.GetDescriptor() }
 
 func (f *monitoredCachedFile) StartReadAhead(offset, length int64) {

@@ -41,3 +41,46 @@ func TestSplitWriteIsComplete(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, actual))
 }
+
+// newAlignedData returns pageCount pages of random bytes that begin at a page boundary.
+func newAlignedData(pageCount int) []byte {
+	data := make([]byte, (pageCount+1)*PageSize)
+	rand.Read(data)
+	return data[-getAddress(data)%PageSize:][:pageCount*PageSize]
+}
+
+func TestUncachedWriteIsComplete(t *testing.T) {
+	for name, splitOffset := range map[string]int{"aligned": PageSize, "unaligned": PageSize + 1} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "file")
+			file, err := NewOS().CreateDataFile(path)
+			require.NoError(t, err)
+			defer file.Close()
+			page := newAlignedData(1)
+			data := newAlignedData(256)
+			require.NoError(t, file.WriteVectorAt([][]byte{page}, 0))
+			buffers := [][]byte{data[:splitOffset], data[splitOffset:]}
+			require.NoError(t, file.(CachedFile).WriteUncachedAt(buffers, PageSize))
+			require.NoError(t, file.WriteVectorAt([][]byte{page}, int64(PageSize+len(data))))
+			actual, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(slices.Concat(page, data, page), actual))
+		})
+	}
+}
+
+func TestUncachedWriteDoesNotFollowAReplacedPath(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	file, err := NewOS().CreateDataFile(path)
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, os.Rename(path, path+".old"))
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	data := newAlignedData(1)
+	require.NoError(t, file.(CachedFile).WriteUncachedAt([][]byte{data}, 0))
+	for checkedPath, expected := range map[string][]byte{path: {}, path + ".old": data} {
+		actual, err := os.ReadFile(checkedPath)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, actual), checkedPath)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -43,8 +44,7 @@ func readDirect(name string, data []byte, offset int64) error {
 	size := roundUpToPage(len(data))
 	scratch := buffer.Get(size + PageSize)
 	defer scratch.Release()
-	address := uintptr(unsafe.Pointer(unsafe.SliceData(scratch.Bytes)))
-	aligned := scratch.Bytes[-address%PageSize:][:size]
+	aligned := scratch.Bytes[-getAddress(scratch.Bytes)%PageSize:][:size]
 	return file.retry("pread", func() error {
 		count, err := unix.Pread(file.descriptor, aligned, offset)
 		if (err == nil) && (count < len(data)) {
@@ -53,6 +53,32 @@ func readDirect(name string, data []byte, offset int64) error {
 		copy(data, aligned)
 		return err
 	})
+}
+
+func getAddress(data []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(data))) }
+
+func isUnaligned(data []byte) bool {
+	return (getAddress(data)%PageSize != 0) || (len(data)%PageSize != 0)
+}
+
+func (f *osFile) WriteUncachedAt(buffers [][]byte, offset int64) error {
+	if slices.ContainsFunc(buffers, isUnaligned) {
+		return f.WriteVectorAt(buffers, offset)
+	}
+	// O_DIRECT on f itself would also apply to concurrent reads.
+	direct, err := openOSFile(f.Name(), os.O_WRONLY|unix.O_DIRECT)
+	if err != nil {
+		return f.WriteVectorAt(buffers, offset)
+	}
+	defer direct.Close()
+	if direct.GetID() != f.id {
+		return f.WriteVectorAt(buffers, offset) // The path now names another file.
+	}
+	err = direct.WriteVectorAt(slices.Clone(buffers), offset)
+	if errors.Is(err, unix.EINVAL) {
+		return f.WriteVectorAt(buffers, offset) // The file system requires a larger alignment.
+	}
+	return err
 }
 
 func (f *osFile) ListExtents() ([]Extent, error) {

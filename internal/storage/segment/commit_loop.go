@@ -64,7 +64,7 @@ func (l *commitLoop) waitForRequests() bool {
 func (l *commitLoop) commitQueued() {
 	for hasCommitted := true; hasCommitted; {
 		l.useCommitter(func(c *committer) {
-			c.requests = l.takeRequests(c.requests)
+			c.requests, c.hasLargeBacklog = l.takeRequests(c.requests)
 			hasCommitted = len(c.requests) > 0
 			if hasCommitted {
 				c.commitAndObserve()
@@ -82,15 +82,16 @@ func (l *commitLoop) useCommitter(action func(*committer)) {
 }
 
 // takeRequests appends the requests of the next commit to taken. The lanes alternate.
-func (l *commitLoop) takeRequests(taken []writeRequest) []writeRequest {
+func (l *commitLoop) takeRequests(taken []writeRequest) (_ []writeRequest, hasLargeBacklog bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	isLargeDue := l.wasLastSmall && (l.large.queuedBytes > 0)
 	l.wasLastSmall = (l.small.queuedBytes > 0) && !isLargeDue
 	if l.wasLastSmall {
-		return l.small.takeRequests(taken)
+		return l.small.takeRequests(taken), false
 	}
-	return l.large.takeRequests(taken)
+	taken = l.large.takeRequests(taken)
+	return taken, l.large.queuedBytes > 0
 }
 
 // enqueueRequests queues requests together, so that they share a commit if they fit. It answers the refused ones.
@@ -116,7 +117,7 @@ func (l *commitLoop) addRequestLocked(request writeRequest) error {
 		return l.store.newOfflineError()
 	}
 	target := &l.small
-	if len(request.Data) > maxSmallFragmentBytes {
+	if request.isLarge() {
 		target = &l.large
 	}
 	isAdded := target.addRequest(request)

@@ -26,6 +26,10 @@ type committer struct {
 	// requests and timing describe the running commit of the commitLoop.
 	requests []writeRequest
 	timing   commitTiming
+	// hasLargeBacklog means that the running commit has large fragments, and that more of them are queued.
+	hasLargeBacklog bool
+	// isCopySlow means that the last large commit through the page cache took longer to write than to sync.
+	isCopySlow bool
 
 	// file is the segment of position, or nil before the first commit to it.
 	file *appendFile
@@ -147,10 +151,17 @@ func (c *committer) appendFragments() error {
 	return nil
 }
 
+// shouldBypassCache reports whether the copy into the page cache limits the rate of large writes. Otherwise new
+// fragments are cached, since they are often read soon. See journal/large-transfers.md.
+func (c *committer) shouldBypassCache() bool {
+	return c.hasLargeBacklog && c.isCopySlow && !c.store.isHardDisk()
+}
+
 // writeDurably writes the commit. No fragment is acknowledged before its sync.
 func (c *committer) writeDurably(offset int64) error {
 	c.store.activeSyncCount.Add(1)
 	defer c.store.activeSyncCount.Add(-1)
+	c.file.bypassesCache = c.shouldBypassCache()
 	startTime := time.Now()
 	err := c.file.appendVector(c.vector, offset)
 	c.timing.writeDuration = time.Since(startTime)
@@ -160,6 +171,9 @@ func (c *committer) writeDurably(offset int64) error {
 	}
 	if err == nil {
 		c.timing.syncDuration = time.Since(startTime) - c.timing.writeDuration
+		if c.appended[0].isLarge() && !c.file.bypassesCache {
+			c.isCopySlow = c.timing.writeDuration > c.timing.syncDuration
+		}
 		return nil
 	}
 	// After a failed sync the page cache may hold data that the device lacks, which a restart must not find.

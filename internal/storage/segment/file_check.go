@@ -20,6 +20,8 @@ type appendFile struct {
 	filesystem.DataFile
 	store *Store
 	path  string
+	// bypassesCache makes appendVector use direct I/O where that is possible.
+	bypassesCache bool
 }
 
 // appendVector writes at offset, the end of the earlier writes. It refuses a shorter file,
@@ -31,6 +33,10 @@ func (f *appendFile) appendVector(buffers [][]byte, offset int64) error {
 	}
 	if err != nil {
 		return err
+	}
+	cached, hasCache := f.DataFile.(filesystem.CachedFile)
+	if hasCache && f.bypassesCache {
+		return cached.WriteUncachedAt(buffers, offset)
 	}
 	return f.WriteVectorAt(buffers, offset)
 }

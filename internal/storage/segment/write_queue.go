@@ -42,6 +42,8 @@ type writeRequest struct {
 	finishBytes int64
 }
 
+func (r *writeRequest) isLarge() bool { return len(r.Data) > maxSmallFragmentBytes }
+
 func (r *writeRequest) getPaddedSize() int { return int(countPages(int64(len(r.Data)))) * pageSize }
 
 // Write verifies a fragment and queues it. It does not block. done runs once,
