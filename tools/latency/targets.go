@@ -32,8 +32,10 @@ func listTargetBenchmarks() []runner.Benchmark {
 		newBenchmark("Target/Watch/delay/one-prefix", benchmarkWatchLatency, onePrefixFlags),
 		newBenchmark("Target/Watch/throughput/own-prefixes", benchmarkWatchThroughput, nil),
 		newBenchmark("Target/Watch/throughput/one-prefix", benchmarkWatchThroughput, onePrefixFlags),
-		newBenchmark("Target/Watch/cpu/own-prefixes", benchmarkWatchCPU, nil),
-		newBenchmark("Target/Watch/cpu/one-prefix", benchmarkWatchCPU, onePrefixFlags),
+		newBenchmark("Target/Watch/cpu/own-prefixes", benchmarkWatchCPU,
+			watchLayout{nil, []string{"--watchers=1", "--watch-interval=10ms"}}),
+		newBenchmark("Target/Watch/cpu/one-prefix", benchmarkWatchCPU,
+			watchLayout{onePrefixFlags, []string{"--watchers=1", "--watch-interval=1s"}}),
 	}
 }
 

@@ -68,26 +68,36 @@ func benchmarkWatchThroughput(b *testing.B, flags []string) {
 	reportFailures(b, watched)
 }
 
-// benchmarkWatchCPU measures the share of the cores that the watchers and their servers take from a CPU-bound load.
-// On an otherwise idle cluster that is far less noisy than a difference of throughputs.
-func benchmarkWatchCPU(b *testing.B, flags []string) {
+// watchLayout pairs the flags of 1,000 watchers with those of one watcher at the same total rate of manifests.
+type watchLayout struct{ flags, controlFlags []string }
+
+// benchmarkWatchCPU measures the share of the cores that the watchers and their servers use, beyond the puts of the
+// manifests. On an otherwise idle cluster that is far less noisy than a difference of throughputs.
+func benchmarkWatchCPU(b *testing.B, layout watchLayout) {
 	c := startCluster(b, nil)
-	var servers procfs.Procs
-	for _, node := range c.Nodes {
-		server, err := procfs.NewProc(node.PID)
-		require.NoError(b, err)
-		servers = append(servers, server)
-	}
-	idleCores := measureCores(b, servers, *warmup)
-	watchers := c.startWatchers(flags)
-	watchers.waitForWarmup()
-	time.Sleep(*warmup - time.Second)
-	serverCores := measureCores(b, servers, *duration/2) - idleCores
-	clientCores := measureCores(b, watchers.listGenerators(), *duration/2)
+	controlServerCores, controlClientCores := c.measureWatcherCores(layout.controlFlags)
+	serverCores, clientCores := c.measureWatcherCores(layout.flags)
+	serverCores -= controlServerCores
+	clientCores -= controlClientCores
 	b.ReportMetric(serverCores, "server-cores")
 	b.ReportMetric(clientCores, "client-cores")
 	reportAtMost(b, "cpu-%", 100*(serverCores+clientCores)/float64(len(getAffinity(b))), 5)
-	reportFailures(b, watchers.waitForResult())
+}
+
+func (c *cluster) measureWatcherCores(flags []string) (serverCores, clientCores float64) {
+	var servers procfs.Procs
+	for _, node := range c.Nodes {
+		server, err := procfs.NewProc(node.PID)
+		require.NoError(c.b, err)
+		servers = append(servers, server)
+	}
+	watchers := c.startWatchers(flags)
+	watchers.waitForWarmup()
+	time.Sleep(*warmup - time.Second)
+	serverCores = measureCores(c.b, servers, *duration/2)
+	clientCores = measureCores(c.b, watchers.listGenerators(), *duration/2)
+	require.Empty(c.b, watchers.waitForResult().Errors)
+	return serverCores, clientCores
 }
 
 // computeMeanRate returns the operations per second in the duration that begins at offset.
