@@ -288,6 +288,9 @@ func TestWatchEndsWithItsBucket(t *testing.T) {
 
 func TestWaitingWatchRequestGetsNoEventOfRecreatedBucket(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		// The request below is not retried, so the leader's map must already have the bucket.
+		_, err := f.store.Stat(t.Context(), bucketName, "key")
+		require.ErrorIs(t, err, client.ErrNotFound)
 		shardID := f.computeShardID("key")
 		request := &protocol.WatchObjectsRequest{
 			BucketId: f.bucketID, WaitMs: 60_000,
