@@ -98,6 +98,8 @@ func (c *Client) stageAndCommit(
 		}
 		options.Progress = nil
 		options.isResumable = false
+		// This put has been admitted, and is too old for a prompt refusal.
+		ctx = admission.WithoutQueueBound(ctx)
 		c.logger.Info("staging again", "write_id", options.WriteID, "error", err)
 		c.refreshAfterExpiry(ctx)
 	}

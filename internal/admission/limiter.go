@@ -90,13 +90,14 @@ func (s *Step) recordStartLocked() {
 // AdmitOperation waits for a slot at the resources of an operation's first and next step, and returns the first step.
 // The error is ErrOverloaded or that of a context.
 func (l *Limiter) AdmitOperation(ctx context.Context, first, next Resource) (step Step, err error) {
+	arrivalTime := time.Now()
 	keyID := GetKeyID(ctx)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	step = l.openStepLocked(keyID)
-	step.current, err = l.acquireSlotLocked(ctx, keyID, first)
+	step.current, err = l.acquireSlotLocked(ctx, keyID, first, arrivalTime)
 	if err == nil {
-		step.next, err = l.acquireSlotLocked(ctx, keyID, next)
+		step.next, err = l.acquireSlotLocked(ctx, keyID, next, arrivalTime)
 	}
 	if err != nil {
 		step.releaseSlotsLocked()
@@ -121,14 +122,6 @@ func (l *Limiter) StartStep(ctx context.Context, resource Resource) Step {
 	}
 	step.recordStartLocked()
 	return step
-}
-
-// IsCongested reports whether the requests to resource have recently been slow in general.
-func (l *Limiter) IsCongested(resource Resource) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	w := l.windows[resource]
-	return (w != nil) && w.isCongested(time.Now())
 }
 
 func (l *Limiter) openStepLocked(keyID string) Step {
@@ -156,73 +149,73 @@ func (l *Limiter) getWindowLocked(resource Resource) *window {
 }
 
 // acquireSlotLocked releases the mutex while it waits. After an error the window is nil.
-func (l *Limiter) acquireSlotLocked(ctx context.Context, keyID string, resource Resource) (*window, error) {
+func (l *Limiter) acquireSlotLocked(
+	ctx context.Context, keyID string, resource Resource, arrivalTime time.Time,
+) (*window, error) {
 	w := l.getWindowLocked(resource)
 	if w == nil {
 		return nil, nil
 	}
 	now := time.Now()
-	w.restoreLimit(now)
 	if w.hasFreeSlot() {
 		w.stepCount++
 		w.admissionTime = now
 		return w, nil
 	}
-	err := l.checkQueueBoundLocked(w, keyID, now)
-	if err == nil {
-		err = l.waitForSlotLocked(ctx, w, keyID)
-	}
+	l.detectOverloadLocked(keyID, now)
+	err := l.waitForSlotLocked(ctx, w, keyID, arrivalTime)
 	if err != nil {
 		return nil, err
 	}
 	return w, nil
 }
 
-// checkQueueBoundLocked returns ErrOverloaded if an operation must not wait at w.
-func (l *Limiter) checkQueueBoundLocked(w *window, keyID string, now time.Time) error {
+// detectOverloadLocked precedes each wait. It starts an overload if the key's queue exceeds its bound.
+func (l *Limiter) detectOverloadLocked(keyID string, now time.Time) {
 	bound := l.boundsByKey[keyID]
-	if keyID == unboundedKeyID {
-		return nil
-	}
-	if bound.isOverloaded(now) {
-		if w.waiters.getDelay(keyID, now) < overloadQueueDelay {
-			return nil
-		}
-		bound.refusalTime = now
-		return ErrOverloaded
+	if (keyID == unboundedKeyID) || bound.isOverloaded(now) {
+		return
 	}
 	var queueDelay time.Duration
-	for _, other := range l.windows {
-		queueDelay = max(queueDelay, other.waiters.getDelay(keyID, now))
+	for _, w := range l.windows {
+		queueDelay = max(queueDelay, w.waiters.getDelay(keyID, now))
 	}
 	bound.updateBound(now, queueDelay < l.MaxQueueDelay)
 	if bound.openCount <= bound.maxOpenCount {
-		return nil
+		return
 	}
-	// The overload begins. Without its backlog, the client is back to normal as soon as the overload ends.
+	// Without its backlog, the client is back to normal as soon as the overload ends.
 	bound.refusalTime = now
-	for _, other := range l.windows {
-		if other.waiters.getDelay(keyID, now) >= overloadQueueDelay {
-			other.waiters.removeWaitersSince(keyID, now.Add(-maxRefusalDelay), ErrOverloaded)
+	for _, w := range l.windows {
+		if w.waiters.getDelay(keyID, now) >= overloadQueueDelay {
+			w.waiters.removeWaitersSince(keyID, now.Add(-maxRefusalDelay), ErrOverloaded)
 		}
 	}
-	return nil
 }
 
-func (l *Limiter) waitForSlotLocked(ctx context.Context, w *window, keyID string) error {
+// waitForSlotLocked releases the mutex while it waits. arrivalTime is the start of the operation's first wait.
+func (l *Limiter) waitForSlotLocked(ctx context.Context, w *window, keyID string, arrivalTime time.Time) error {
+	bound := l.boundsByKey[keyID]
 	_, hasDeadline := ctx.Deadline()
-	if !hasDeadline {
-		var cancel context.CancelFunc
+	cancel := func() {}
+	if bound.isOverloaded(time.Now()) && (time.Since(arrivalTime) < maxRefusalDelay) {
+		ctx, cancel = context.WithDeadlineCause(ctx, arrivalTime.Add(overloadQueueDelay), ErrOverloaded)
+	} else if !hasDeadline {
 		ctx, cancel = context.WithTimeout(ctx, l.Timeout)
-		defer cancel()
 	}
+	defer cancel()
 	queued := w.waiters.addWaiter(keyID)
+	queued.startTime = arrivalTime
 	l.scheduleProbeLocked(w)
-	l.boundsByKey[keyID].waitingCount++
+	bound.waitingCount++
 	l.mutex.Unlock()
 	err := w.waiters.waitForResult(ctx, &l.mutex, queued)
 	l.mutex.Lock()
-	l.boundsByKey[keyID].waitingCount--
+	bound.waitingCount--
+	if (err != nil) && errors.Is(context.Cause(ctx), ErrOverloaded) {
+		bound.refusalTime = time.Now()
+		return ErrOverloaded
+	}
 	return err
 }
 

@@ -38,7 +38,7 @@ type model struct {
 // totals describes the operations that have ended.
 type totals struct {
 	successCount, refusalCount, errorCount int
-	maxLatency                             time.Duration
+	maxLatency, maxRefusalLatency          time.Duration
 }
 
 func runModel(t *testing.T, test func(t *testing.T, m *model)) {
@@ -72,6 +72,7 @@ func (m *model) runOperation(ctx context.Context, limiter *Limiter) error {
 		m.totals.successCount++
 	case errors.Is(err, ErrOverloaded):
 		m.totals.refusalCount++
+		m.totals.maxRefusalLatency = max(m.totals.maxRefusalLatency, time.Since(startTime))
 	default:
 		m.totals.errorCount++
 	}
@@ -116,6 +117,61 @@ func TestOpenLoopExcessIsRefused(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestManySlowClientsRecoverFromOverload(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		limiters := newLimiters(300)
+		m.runOpenLoop(t.Context(), limiters, 0.5, 2*time.Second)
+		during := m.runOpenLoop(t.Context(), limiters, 2, 12*time.Second)
+		draining := m.runOpenLoop(t.Context(), limiters, 0.5, 2*time.Second)
+		after := m.runOpenLoop(t.Context(), limiters, 0.5, 2*time.Second)
+		require.Greater(t, during.successCount, 12*serverCapacity*9/10)
+		require.Positive(t, during.refusalCount)
+		require.Less(t, max(during.maxRefusalLatency, draining.maxRefusalLatency), 2*time.Second)
+		require.Zero(t, during.errorCount+draining.errorCount+after.errorCount+after.refusalCount)
+		require.Less(t, after.maxLatency, 20*time.Millisecond)
+	})
+}
+
+func TestLastingOverloadBoundsWaitOfSlowClients(t *testing.T) {
+	runModel(t, func(t *testing.T, m *model) {
+		m.server.SetLimit(serverCapacity / 10)
+		limiters := newLimiters(100)
+		m.runOpenLoop(t.Context(), limiters, 0.25, 40*time.Second)
+		during := m.runOpenLoop(t.Context(), limiters, 0.25, 10*time.Second)
+		require.Positive(t, during.refusalCount)
+		require.Less(t, during.maxLatency, 2*time.Second)
+	})
+}
+
+func TestOperationIsNotRefusedAtNextWindowAfterLongWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newLimiters(1)[0]
+		var steps []Step
+		// Each window shrinks to one slot, and probes only after 3 s.
+		for _, resource := range []Resource{storage, leader} {
+			step := limiter.StartStep(t.Context(), resource)
+			time.Sleep(time.Hour)
+			step.RecordAnswer(0)
+		}
+		for _, resource := range []Resource{storage, leader} {
+			step, err := limiter.AdmitOperation(t.Context(), resource, Resource{})
+			require.NoError(t, err)
+			steps = append(steps, step)
+		}
+		time.AfterFunc(2*time.Second, func() {
+			limiter.mutex.Lock()
+			limiter.boundsByKey[""].refusalTime = time.Now()
+			limiter.mutex.Unlock()
+			steps[0].ReleaseSlots()
+		})
+		time.AfterFunc(2500*time.Millisecond, steps[1].ReleaseSlots)
+		startTime := time.Now()
+		_, err := limiter.AdmitOperation(t.Context(), storage, leader)
+		require.NoError(t, err)
+		require.Equal(t, 2500*time.Millisecond, time.Since(startTime))
+	})
 }
 
 func TestStallBelowCapacityIsNotRefused(t *testing.T) {

@@ -12,13 +12,12 @@ const (
 	silentBurstDuration = 2 * burstDuration
 	// An overload lasts until overloadRetention after its latest refusal.
 	overloadRetention = 10 * time.Second
-	// The bound is the peak number of open operations, plus one in boundSlackDivisor, and at least minBound.
+	// The bound is the peak number of open operations, plus one in boundSlackDivisor, plus one.
 	boundSlackDivisor = 3
-	minBound          = 12
-	// overloadQueueDelay replaces Limiter.MaxQueueDelay during an overload.
-	overloadQueueDelay = 50 * time.Millisecond
+	// overloadQueueDelay is the longest wait during an overload.
+	overloadQueueDelay = 2 * targetDelay
 	// An operation that has waited for maxRefusalDelay is no longer refused.
-	maxRefusalDelay = 1500 * time.Millisecond
+	maxRefusalDelay = 1800 * time.Millisecond
 )
 
 // queueBound limits the waiting operations of one access key, over all windows. Limiter.mutex guards it.
@@ -51,6 +50,6 @@ func (b *queueBound) updateBound(now time.Time, isDelayAcceptable bool) {
 		growthDuration = silentBurstDuration
 	}
 	if isDelayAcceptable || (now.Sub(b.queueStartTime) < growthDuration) {
-		b.maxOpenCount = max(b.maxOpenCount, b.openCount+b.openCount/boundSlackDivisor, minBound)
+		b.maxOpenCount = max(b.maxOpenCount, b.openCount+b.openCount/boundSlackDivisor+1)
 	}
 }

@@ -11,8 +11,9 @@ const (
 	targetDelay = 150 * time.Millisecond
 	// A step gets one target latency for each sampleBytes that it transfers.
 	sampleBytes = 256 << 10
-	// initialLimit is also restored once no answer has been slow for congestionRetention.
-	initialLimit        = 64
+	// initialLimit is also the size to which a window may grow without demand.
+	initialLimit = 64
+	// A window is congested until congestionRetention after a slow answer.
 	congestionRetention = 3 * time.Second
 	// Each round trip adds one slot, and another for every waitersPerSlot waiting operations. So the windows of
 	// competing clients converge, and one that has fallen behind catches up.
@@ -59,13 +60,6 @@ func (w *window) isCongested(now time.Time) bool {
 	return now.Sub(w.congestionTime) < congestionRetention
 }
 
-// restoreLimit spares a client with few operations a slow start long after a congestion.
-func (w *window) restoreLimit(now time.Time) {
-	if (w.limit < initialLimit) && (w.waiters.length == 0) && !w.isCongested(now) {
-		w.limit = initialLimit
-	}
-}
-
 // updateBaseLatency takes a sample, and returns the estimated latency without a queue.
 func (w *window) updateBaseLatency(now time.Time, latency time.Duration) time.Duration {
 	if now.Sub(w.periodStartTime) >= baseLatencyPeriod {
@@ -78,23 +72,23 @@ func (w *window) updateBaseLatency(now time.Time, latency time.Duration) time.Du
 }
 
 // recordAnswer adjusts the limit for a step that stepCount still includes. The answers of one round trip together
-// move it to the value that would give the target latency, and at most halve or double it.
+// move it to the value that would give the target latency, but at most double it.
 func (w *window) recordAnswer(startTime, now time.Time, startStepCount, byteCount int) {
 	latency := max(now.Sub(startTime), 1)
 	w.latestLatency = latency
 	baseLatency := w.updateBaseLatency(now, latency)
 	targetLatency := (baseLatency + targetDelay) * time.Duration(max(byteCount/sampleBytes, 1))
-	if !startTime.Before(w.fastStartTime) {
+	additiveIncrease := float64(1 + w.waiters.length/waitersPerSlot)
+	targetLimit := float64(startStepCount)*float64(targetLatency)/float64(latency) + additiveIncrease
+	if startTime.After(w.fastStartTime) {
 		if latency <= targetLatency {
 			w.fastStartTime = startTime
-		} else if startTime.After(w.fastStartTime) {
-			// No later step was fast, so this one is not an outlier. The unused part of the limit is withdrawn.
+		} else {
+			// No later step was fast, so this one is not an outlier.
 			w.congestionTime = now
-			w.limit = min(w.limit, float64(w.stepCount+1))
+			w.limit = min(w.limit, float64(w.stepCount+1), targetLimit)
 		}
 	}
-	additiveIncrease := 1 + float64(w.waiters.length)/waitersPerSlot
-	targetLimit := float64(startStepCount)*float64(targetLatency)/float64(latency) + additiveIncrease
 	change := min(max(targetLimit/w.limit-1, -0.5), 1)
 	if latency <= targetLatency {
 		change = max(change, 0)

@@ -62,9 +62,8 @@ func TestPromiseOverloadedDeleteObjectsReturns503(t *testing.T) {
 		var requests sync.WaitGroup
 		for index := range 500 {
 			if index == 50 {
-				// With a delay of 250 ms, the gateway's windows grow until it serves every request.
 				for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
-					f.cluster.Network.SetDelay("gateway-1", node.Config.Name, 750*time.Millisecond)
+					f.cluster.Network.SetDelay("gateway-1", node.Config.Name, 250*time.Millisecond)
 				}
 			}
 			time.Sleep(40 * time.Millisecond)
