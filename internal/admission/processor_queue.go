@@ -1,166 +1,183 @@
 package admission
 
 import (
-	"runtime"
+	"cmp"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+// journal/admission.md gives the reasons for these values.
 const (
-	minSlotCount = 32
-	// While requests wait, the scheduling delay is measured every sampleInterval.
-	sampleInterval = 10 * time.Millisecond
-	// Below maxSchedulingDelay, each sample adds one slot for every slotGrowthDivisor.
-	maxSchedulingDelay = 2 * time.Millisecond
-	slotGrowthDivisor  = 8
-	// A slot expires after one to two generations of this many samples, so a shard without a quorum blocks no other.
-	generationSampleCount = 10
-	// Slots also grow once a request has waited for maxRequestDelay. Clients keep the delay below that if they can,
-	// and the processors may be busy with requests that do not pass this queue.
-	maxRequestDelay = 2 * targetDelay
-	// A key competes for the processors until competitionRetention after its latest request.
-	competitionRetention = time.Second
+	maxQuietOpenCount = 64
+	// The delay of the processors is measured every sampleInterval. The slots keep its mean at targetProcessorDelay.
+	sampleInterval       = 10 * time.Millisecond
+	targetProcessorDelay = time.Millisecond
+	// There are at least minSlotCount slots, plus one for each latencyPerSlot of the fastest request. That time is
+	// spent on the network and the disks, and needs no processor.
+	minSlotCount   = 8
+	latencyPerSlot = 250 * time.Microsecond
+	// A request starts after maxRequestDelay even without a slot, since the processors may be busy with requests that
+	// do not pass this queue.
+	maxRequestDelay = time.Second
+	// Each request of another key extends the limit by limitExtension, to at most maxRequestDelay ahead. So a key with
+	// few requests costs the busy one little throughput.
+	limitExtension = 100 * time.Millisecond
 )
 
-// ProcessorQueue shares saturated processors among access keys.
+// ProcessorQueue keeps a busy access key from saturating a server's processors while other keys need them.
 //
-// The queues of the kernel and of the Go scheduler cannot be reordered. So while goroutines wait for a processor,
-// only minSlotCount requests run, and the others wait here and are served round-robin by key. Otherwise the number of
-// slots grows until no request waits. Only a key with more than minSlotCount open requests waits, and only while
-// another key competes. The zero value is ready for concurrent use.
+// The queues of the kernel and of the Go scheduler cannot be reordered, so they must stay short. A key is busy while
+// it has more than maxQuietOpenCount open requests. While other keys send requests too, a busy key's requests need
+// a slot, and the number of slots follows the measured delay of the processors. Busy keys are served round-robin.
+// It is safe for concurrent use.
 type ProcessorQueue struct {
-	// measureDelay replaces measureSchedulingDelay in tests.
-	measureDelay func() time.Duration
+	// WaitForProcessor waits as long as a request would for a processor. It must be set before the first use.
+	WaitForProcessor func()
 
-	mutex      sync.Mutex
-	generation Generation
-	// activeCounts holds the running requests of the present and of the previous generation.
-	activeCounts   [2]int
-	extraSlotCount int
-	waiters        waiterQueue
+	// busyKeyID names the key that was last seen to be busy. It is nil while the sampler does not run.
+	busyKeyID atomic.Pointer[string]
+	// otherRequestCount counts the requests of other keys since the latest sample.
+	otherRequestCount atomic.Int64
+
+	mutex       sync.Mutex
+	activeCount int
+	// slotCount applies until limitEndTime.
+	slotCount    float64
+	limitEndTime time.Time
+	waiters      waiterQueue
 	// openCountsByKey counts running and waiting requests, and holds no 0.
 	openCountsByKey map[string]int
-	// latestTime is that of the latest request, which latestKeyID sent, and otherKeyTime that of any other key.
-	latestKeyID              string
-	latestTime, otherKeyTime time.Time
-	// isSampling holds while a request waits or extraSlotCount is positive.
-	isSampling bool
-	isClosed   bool
-	sampler    sync.WaitGroup
+	// minLatency is that of the fastest successful request, or 0.
+	minLatency time.Duration
+	// busyTime is that of the latest request of a busy key.
+	busyTime time.Time
+	isClosed bool
+	sampler  sync.WaitGroup
 }
 
-// Generation is the period in which a request got its slot.
-type Generation int
+// RecordRequest notes a request that uses the processors without passing the queue. It takes no lock.
+// The background work of nodes does not count as another key.
+func (q *ProcessorQueue) RecordRequest(keyID string) {
+	busyKeyID := q.busyKeyID.Load()
+	if (busyKeyID != nil) && (*busyKeyID != keyID) && (keyID != protocol.NodeKeyID) {
+		q.otherRequestCount.Add(1)
+	}
+}
 
 // StartRequest does not block. start runs once, at once or on another goroutine, and must lead to one EndRequest.
-func (q *ProcessorQueue) StartRequest(keyID string, start func(Generation)) {
+func (q *ProcessorQueue) StartRequest(keyID string, start func()) {
+	q.RecordRequest(keyID)
 	q.mutex.Lock()
-	mayWait := q.recordArrivalLocked(keyID)
-	if !mayWait || q.hasFreeSlotLocked() {
-		q.activeCounts[0]++
-		generation := q.generation
+	isBusy := q.recordArrivalLocked(keyID)
+	if isBusy && !q.hasFreeSlotLocked() {
+		queued := q.waiters.addWaiter(keyID)
+		queued.start = start
 		q.mutex.Unlock()
-		start(generation)
 		return
 	}
-	defer q.mutex.Unlock()
-	queued := q.waiters.addWaiter(keyID)
-	queued.start = start
-	if !q.isSampling {
-		q.isSampling = true
+	q.activeCount++
+	q.mutex.Unlock()
+	start()
+}
+
+func (q *ProcessorQueue) recordArrivalLocked(keyID string) (isBusy bool) {
+	if q.openCountsByKey == nil {
+		q.openCountsByKey = map[string]int{}
+	}
+	q.openCountsByKey[keyID]++
+	if (q.openCountsByKey[keyID] <= maxQuietOpenCount) || q.isClosed {
+		return false
+	}
+	q.busyTime = time.Now()
+	busyKeyID := keyID
+	previousKeyID := q.busyKeyID.Swap(&busyKeyID)
+	if previousKeyID == nil {
+		q.slotCount = math.Inf(1)
 		q.sampler.Go(q.sampleProcessors)
 	}
+	return true
+}
+
+// EndRequest frees the slot of a request that has started. latency counts from then, and is 0 after a failure.
+func (q *ProcessorQueue) EndRequest(keyID string, latency time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if latency > 0 {
+		q.minLatency = min(cmp.Or(q.minLatency, latency), latency)
+	}
+	q.openCountsByKey[keyID]--
+	if q.openCountsByKey[keyID] == 0 {
+		delete(q.openCountsByKey, keyID)
+	}
+	q.activeCount--
+	q.admitWaitersLocked()
 }
 
 // Close removes the limit, and waits for the queue's sampling to end.
 func (q *ProcessorQueue) Close() {
 	q.mutex.Lock()
 	q.isClosed = true
-	q.extraSlotCount = 0
-	q.admitWaitersLocked()
 	q.mutex.Unlock()
 	q.sampler.Wait()
 }
 
-func (q *ProcessorQueue) recordArrivalLocked(keyID string) (mayWait bool) {
-	if q.openCountsByKey == nil {
-		q.openCountsByKey = map[string]int{}
-	}
-	if keyID != q.latestKeyID {
-		q.otherKeyTime = q.latestTime
-	}
-	q.latestKeyID = keyID
-	q.latestTime = time.Now()
-	q.openCountsByKey[keyID]++
-	return (q.openCountsByKey[keyID] > minSlotCount) && (q.latestTime.Sub(q.otherKeyTime) < competitionRetention)
-}
-
-// EndRequest frees a slot, unless it has expired.
-func (q *ProcessorQueue) EndRequest(keyID string, generation Generation) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.openCountsByKey[keyID]--
-	if q.openCountsByKey[keyID] == 0 {
-		delete(q.openCountsByKey, keyID)
-	}
-	age := int(q.generation - generation)
-	if age < len(q.activeCounts) {
-		q.activeCounts[age]--
-		q.admitWaitersLocked()
-	}
-}
-
-func (q *ProcessorQueue) hasFreeSlotLocked() bool {
-	return q.isClosed || (q.activeCounts[0]+q.activeCounts[1] < minSlotCount+q.extraSlotCount)
-}
+func (q *ProcessorQueue) hasFreeSlotLocked() bool { return float64(q.activeCount) < q.slotCount }
 
 func (q *ProcessorQueue) admitWaitersLocked() {
 	for (q.waiters.length > 0) && q.hasFreeSlotLocked() {
-		q.activeCounts[0]++
+		q.activeCount++
 		admitted := q.waiters.admitNextWaiter()
-		go admitted.start(q.generation)
+		go admitted.start()
 	}
 }
 
-// measureSchedulingDelay takes sampleInterval, plus its result.
-func measureSchedulingDelay() time.Duration {
-	startTime := time.Now()
-	time.Sleep(sampleInterval)
-	runtime.Gosched() // A goroutine that a timer wakes skips the run queue.
-	return time.Since(startTime) - sampleInterval
+func (q *ProcessorQueue) admitOverdueWaitersLocked(now time.Time) {
+	for keyID := range q.waiters.queuesByKey {
+		for q.waiters.getDelay(keyID, now) >= maxRequestDelay {
+			q.activeCount++
+			overdue, _ := q.waiters.getOldestWaiter(keyID)
+			q.waiters.removeWaiter(overdue, nil)
+			go overdue.start()
+		}
+	}
 }
 
 func (q *ProcessorQueue) sampleProcessors() {
-	measureDelay := q.measureDelay
-	if measureDelay == nil {
-		measureDelay = measureSchedulingDelay
-	}
-	isSampling := true
-	for sampleNumber := 1; isSampling; sampleNumber++ {
-		isSampling = q.recordSample(sampleNumber, measureDelay())
+	for isSampling := true; isSampling; {
+		startTime := time.Now()
+		time.Sleep(sampleInterval)
+		q.WaitForProcessor()
+		isSampling = q.recordSample(time.Since(startTime))
 	}
 }
 
-func (q *ProcessorQueue) recordSample(sampleNumber int, schedulingDelay time.Duration) (isSampling bool) {
+// recordSample takes the sum of sampleInterval and the processors' delay.
+func (q *ProcessorQueue) recordSample(duration time.Duration) (isSampling bool) {
+	now := time.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if sampleNumber%generationSampleCount == 0 {
-		q.generation++
-		q.activeCounts = [2]int{0, q.activeCounts[0]}
-	}
-	var requestDelay time.Duration
-	for keyID := range q.waiters.queuesByKey {
-		requestDelay = max(requestDelay, q.waiters.getDelay(keyID, time.Now()))
-	}
+	extension := time.Duration(q.otherRequestCount.Swap(0)) * limitExtension
+	limitDuration := min(max(q.limitEndTime.Sub(now), 0)+extension, maxRequestDelay)
+	q.limitEndTime = now.Add(limitDuration)
+	isSampling = !q.isClosed && (now.Sub(q.busyTime) < maxRequestDelay)
+	factor := float64(sampleInterval+targetProcessorDelay) / float64(duration)
 	switch {
-	case (schedulingDelay >= maxSchedulingDelay) && (requestDelay < maxRequestDelay):
-		q.extraSlotCount /= 2
+	case !isSampling || (limitDuration == 0):
+		q.slotCount = math.Inf(1)
+	case factor < 1:
+		usableSlotCount := min(q.slotCount, float64(2*q.activeCount))
+		q.slotCount = max(factor*usableSlotCount, float64(minSlotCount+q.minLatency/latencyPerSlot))
 	case q.waiters.length > 0:
-		q.extraSlotCount += (minSlotCount + q.extraSlotCount) / slotGrowthDivisor
-	default:
-		q.extraSlotCount = max(q.extraSlotCount-1, 0)
+		q.slotCount *= factor
 	}
 	q.admitWaitersLocked()
-	q.isSampling = q.waiters.length+q.extraSlotCount > 0
-	return q.isSampling
+	q.admitOverdueWaitersLocked(now)
+	if !isSampling {
+		q.busyKeyID.Store(nil)
+	}
+	return isSampling
 }

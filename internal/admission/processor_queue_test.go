@@ -6,18 +6,42 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-func runWithSchedulingDelay(t *testing.T, delay time.Duration, test func(t *testing.T, q *ProcessorQueue)) {
+const (
+	saturatedDelay  = 10 * time.Millisecond
+	requestDuration = 20 * time.Millisecond
+	backlogCount    = 2000
+)
+
+// processorLoad describes the processors, and another key that sends a request every interval.
+type processorLoad struct {
+	delay    time.Duration
+	keyID    string
+	interval time.Duration
+	// minLatency is that of an earlier request.
+	minLatency time.Duration
+}
+
+var contendedLoad = processorLoad{delay: saturatedDelay, keyID: "reader", interval: 50 * time.Millisecond}
+
+// runWithLoad calls test once the key "busy" has been busy, and the queue has sampled the load for 500 ms.
+func runWithLoad(t *testing.T, load processorLoad, test func(t *testing.T, q *ProcessorQueue)) {
 	synctest.Test(t, func(t *testing.T) {
-		measureDelay := func() time.Duration {
-			time.Sleep(sampleInterval)
-			return delay
-		}
-		q := &ProcessorQueue{measureDelay: measureDelay}
-		defer time.Sleep(time.Hour) // All requests and the sampling must end by then.
-		startRequests(q, "competitor", 1, 0)
-		time.Sleep(time.Millisecond)
+		q := &ProcessorQueue{WaitForProcessor: func() { time.Sleep(load.delay) }}
+		defer time.Sleep(2 * time.Minute) // All requests and the sampling must end by then.
+		q.StartRequest("busy", func() { q.EndRequest("busy", load.minLatency) })
+		go func() {
+			for async.Sleep(t.Context(), load.interval) == nil {
+				q.RecordRequest(load.keyID)
+			}
+		}()
+		time.Sleep(load.interval - time.Millisecond)
+		startRequests(q, "busy", maxQuietOpenCount+1, time.Millisecond)
+		time.Sleep(505 * time.Millisecond)
 		test(t, q)
 	})
 }
@@ -27,60 +51,72 @@ func startRequests(q *ProcessorQueue, keyID string, count int, duration time.Dur
 	delays := make(chan time.Duration, count)
 	arrivalTime := time.Now()
 	for range count {
-		q.StartRequest(keyID, func(generation Generation) {
+		q.StartRequest(keyID, func() {
 			delays <- time.Since(arrivalTime)
-			time.AfterFunc(duration, func() { q.EndRequest(keyID, generation) })
+			time.AfterFunc(duration, func() { q.EndRequest(keyID, 0) })
 		})
 	}
 	return delays
 }
 
 func TestSaturatedProcessorsServeQuietKeyBeforeBacklog(t *testing.T) {
-	runWithSchedulingDelay(t, maxSchedulingDelay, func(t *testing.T, q *ProcessorQueue) {
-		const duration = 20 * time.Millisecond
-		busyDelays := startRequests(q, "busy", 2000, duration)
-		require.Zero(t, <-startRequests(q, "quiet", 1, duration))
-		require.Len(t, busyDelays, minSlotCount)
+	runWithLoad(t, contendedLoad, func(t *testing.T, q *ProcessorQueue) {
+		busyDelays := startRequests(q, "busy", backlogCount, requestDuration)
+		require.Zero(t, <-startRequests(q, "quiet", 1, requestDuration))
+		time.Sleep(25*requestDuration + time.Millisecond)
+		require.Len(t, busyDelays, maxQuietOpenCount+25*minSlotCount)
 	})
 }
 
 func TestSaturatedProcessorsAlternateBetweenBacklogs(t *testing.T) {
-	runWithSchedulingDelay(t, maxSchedulingDelay, func(t *testing.T, q *ProcessorQueue) {
-		const duration = 20 * time.Millisecond
-		firstDelays := startRequests(q, "first", 2000, duration)
-		secondDelays := startRequests(q, "second", 2000, duration)
-		time.Sleep(10*duration + time.Millisecond)
-		require.Greater(t, len(secondDelays), 4*minSlotCount)
+	runWithLoad(t, contendedLoad, func(t *testing.T, q *ProcessorQueue) {
+		firstDelays := startRequests(q, "first", backlogCount, requestDuration)
+		secondDelays := startRequests(q, "second", backlogCount, requestDuration)
+		time.Sleep(10*requestDuration + time.Millisecond)
+		require.Greater(t, len(secondDelays), maxQuietOpenCount+4*minSlotCount)
 		require.InDelta(t, len(firstDelays), len(secondDelays), 1)
 	})
 }
 
-func TestSlowRequestsOnIdleProcessorsAllGetSlots(t *testing.T) {
-	runWithSchedulingDelay(t, 0, func(t *testing.T, q *ProcessorQueue) {
-		delays := startRequests(q, "busy", 2000, time.Minute)
-		time.Sleep(400 * time.Millisecond)
-		require.Len(t, delays, 2000)
+func TestBusyKeyWaitsOnlyForContendedProcessors(t *testing.T) {
+	for name, load := range map[string]processorLoad{
+		"idle processors":      {keyID: "reader", interval: contendedLoad.interval},
+		"no other key":         {delay: saturatedDelay, keyID: "busy", interval: contendedLoad.interval},
+		"background work":      {delay: saturatedDelay, keyID: protocol.NodeKeyID, interval: contendedLoad.interval},
+		"one request a second": {delay: saturatedDelay, keyID: "reader", interval: time.Second},
+	} {
+		runWithLoad(t, load, func(t *testing.T, q *ProcessorQueue) {
+			require.Len(t, startRequests(q, "busy", backlogCount, time.Minute), backlogCount, name)
+		})
+	}
+}
+
+func TestNetworkAndDiskLatencyAddsSlots(t *testing.T) {
+	load := contendedLoad
+	load.minLatency = 5 * time.Millisecond
+	runWithLoad(t, load, func(t *testing.T, q *ProcessorQueue) {
+		delays := startRequests(q, "busy", backlogCount, load.minLatency)
+		time.Sleep(500 * time.Millisecond)
+		require.Len(t, delays, backlogCount)
 	})
 }
 
-func TestSlotsOfStalledRequestsExpire(t *testing.T) {
-	runWithSchedulingDelay(t, maxSchedulingDelay, func(t *testing.T, q *ProcessorQueue) {
-		startRequests(q, "busy", minSlotCount, time.Minute)
-		require.LessOrEqual(t, <-startRequests(q, "busy", 1, 0), 200*time.Millisecond)
+func TestStalledRequestsAndOtherLoadDoNotStarveRequests(t *testing.T) {
+	runWithLoad(t, contendedLoad, func(t *testing.T, q *ProcessorQueue) {
+		delays := startRequests(q, "busy", backlogCount, time.Minute)
+		time.Sleep(maxRequestDelay / 2)
+		laterDelays := startRequests(q, "busy", 1, time.Minute)
+		time.Sleep(maxRequestDelay/2 + sampleInterval + saturatedDelay)
+		require.Len(t, delays, backlogCount)
+		require.Empty(t, laterDelays)
 	})
 }
 
-func TestKeyWithoutCompetitorNeverWaits(t *testing.T) {
-	runWithSchedulingDelay(t, maxSchedulingDelay, func(t *testing.T, q *ProcessorQueue) {
-		time.Sleep(competitionRetention)
-		require.Len(t, startRequests(q, "busy", 2000, time.Second), 2000)
-	})
-}
-
-func TestOtherLoadOnProcessorsDoesNotStarveRequests(t *testing.T) {
-	runWithSchedulingDelay(t, maxSchedulingDelay, func(t *testing.T, q *ProcessorQueue) {
-		delays := startRequests(q, "busy", 2000, time.Second)
-		time.Sleep(time.Second)
-		require.Len(t, delays, 2000)
+func TestCloseStartsWaitingRequests(t *testing.T) {
+	runWithLoad(t, contendedLoad, func(t *testing.T, q *ProcessorQueue) {
+		delays := startRequests(q, "busy", backlogCount, time.Minute)
+		q.Close()
+		synctest.Wait()
+		require.Len(t, delays, backlogCount)
 	})
 }

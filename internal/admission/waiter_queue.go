@@ -30,7 +30,7 @@ type waiter struct {
 	// result receives one value when the waiter leaves the queue. nil means that it has a slot.
 	result chan error
 	// start is set only in a ProcessorQueue.
-	start func(Generation)
+	start func()
 }
 
 func (q *waiterQueue) addWaiter(keyID string) *waiter {

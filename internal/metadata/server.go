@@ -186,6 +186,7 @@ func (s *Server) run() error {
 		return err
 	}
 	s.host = host
+	s.proposals.WaitForProcessor = host.WaitForEventLoop
 	s.listings = newScanQueue("listings", &s.clientActivity)
 	s.verdicts = newScanQueue("verdict requests", &s.clientActivity)
 	for shardID := range protocol.ShardID(s.options.Router.View().Settings().ShardCount) {

@@ -241,6 +241,11 @@ func (h *Host) closeStore() (err error) {
 
 func (h *Host) getGroup(groupID protocol.GroupID) *group { return (*h.groups.Load())[groupID] }
 
+// WaitForEventLoop returns once the event loop has taken the events that are queued now, or has stopped.
+func (h *Host) WaitForEventLoop() {
+	_ = h.runInLoop(func() error { return nil }) // It fails only if the host has stopped.
+}
+
 // runInLoop runs command on the event loop and waits for it.
 func (h *Host) runInLoop(command func() error) error {
 	result := make(chan error, 1)
