@@ -15,8 +15,8 @@ const (
 	initialLimit = 64
 	// A window is congested until congestionRetention after a slow answer.
 	congestionRetention = 3 * time.Second
-	// Each round trip adds one slot, and another for every waitersPerSlot waiting operations. So the windows of
-	// competing clients converge, and one that has fallen behind catches up.
+	// Each round trip adds one slot, and another for every waitersPerSlot waiting operations, up to initialLimit.
+	// So the windows of competing clients converge, and one that has fallen behind catches up.
 	waitersPerSlot = 16
 	// The base latency is the minimum over one to two baseLatencyPeriods. maxBaseLatency keeps a standing queue from
 	// being taken for the round trip.
@@ -78,7 +78,7 @@ func (w *window) recordAnswer(startTime, now time.Time, startStepCount, byteCoun
 	w.latestLatency = latency
 	baseLatency := w.updateBaseLatency(now, latency)
 	targetLatency := (baseLatency + targetDelay) * time.Duration(max(byteCount/sampleBytes, 1))
-	additiveIncrease := float64(1 + w.waiters.length/waitersPerSlot)
+	additiveIncrease := float64(min(1+w.waiters.length/waitersPerSlot, initialLimit))
 	targetLimit := float64(startStepCount)*float64(targetLatency)/float64(latency) + additiveIncrease
 	if startTime.After(w.fastStartTime) {
 		if latency <= targetLatency {
