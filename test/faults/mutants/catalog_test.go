@@ -54,6 +54,23 @@ var mutants = []mutant{
 		},
 	},
 	{
+		name:             "retained-reference",
+		faultKinds:       "duplicate",
+		expectedPromises: []history.Promise{history.Retention, history.Durability},
+		substitutions: []substitution{
+			{"internal/metadata/shard/garbage.go", "case !isLastReference:", "case !isLastReference && false:"},
+			{"internal/metadata/shard/assertions.go", "if !condition &&", "if false &&"},
+		},
+	},
+	{
+		name:             "retention-period",
+		faultKinds:       "duplicate",
+		expectedPromises: []history.Promise{history.Retention},
+		substitutions: []substitution{
+			{"internal/metadata/shard/retention.go", "GetLifetimeMs())", "GetLifetimeMs() / 2)"},
+		},
+	},
+	{
 		name:             "outcome-record",
 		faultKinds:       "lost-replies",
 		simulatedFlags:   []string{"-duration=1m"},

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/test/history"
@@ -18,6 +19,7 @@ const pinnedKey = "pinned"
 type bucket struct {
 	name        string
 	isWriteOnce bool
+	retention   time.Duration
 	// presentSince is the recorder's clock from which on the bucket has certainly existed, or maybeAbsent.
 	presentSince atomic.Int64
 	// isPaused keeps the workers from writing to the bucket while it is being emptied.
@@ -32,6 +34,8 @@ type bucketSet struct {
 	writeOnce, recreated *bucket
 	// sequences receives writes that cannot be resolved. Only its deletion fences them.
 	sequences *bucket
+	// retained belongs to the undo clients.
+	retained *bucket
 }
 
 func newBucketSet(options Options) bucketSet {
@@ -41,6 +45,7 @@ func newBucketSet(options Options) bucketSet {
 		writeOnce: &bucket{name: prefix + "write-once", isWriteOnce: true},
 		recreated: &bucket{name: prefix + "recreated", deletionRequests: make(chan struct{}, 1)},
 		sequences: &bucket{name: prefix + "sequences"},
+		retained:  &bucket{name: prefix + "retained", retention: options.Settings.ReadLease.Duration*5/4 + retentionSlack},
 	}
 }
 
@@ -63,7 +68,8 @@ func (b *bucket) drawHotCallCount(random *rand.Rand) int {
 }
 
 func (s *session) createBucketIfAbsent(created *bucket) error {
-	err := s.native.CreateBucket(s.ctx, created.name, client.BucketOptions{IsWriteOnce: created.isWriteOnce})
+	options := client.BucketOptions{IsWriteOnce: created.isWriteOnce, Retention: created.retention}
+	err := s.native.CreateBucket(s.ctx, created.name, options)
 	if errors.Is(err, client.ErrBucketExists) {
 		return nil
 	}
@@ -72,7 +78,8 @@ func (s *session) createBucketIfAbsent(created *bucket) error {
 
 func (w *Workload) createBuckets() error {
 	caller := w.sessions[0].Load()
-	for _, created := range []*bucket{w.buckets.shared, w.buckets.writeOnce, w.buckets.recreated, w.buckets.sequences} {
+	set := w.buckets
+	for _, created := range []*bucket{set.shared, set.writeOnce, set.recreated, set.sequences, set.retained} {
 		err := caller.createBucketIfAbsent(created)
 		if err != nil {
 			return err

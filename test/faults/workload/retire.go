@@ -161,6 +161,7 @@ func (w *Workload) finishGroups(groups []*group, finish func(*rand.Rand, *group)
 // VerifyObjects resolves the open writes and reads every remaining object. It requires Stop, and returns the object count.
 func (w *Workload) VerifyObjects() int64 {
 	w.removeBucket(w.buckets.sequences)
+	w.removeRetainedBucket()
 	var objectCount atomic.Int64
 	objectCount.Add(1) // pinnedKey
 	w.finishGroups(w.keys.listGroups(), func(random *rand.Rand, verified *group) error {

@@ -45,11 +45,12 @@ type Options struct {
 // Workload is a set of running clients.
 type Workload struct {
 	recorder
-	options  Options
-	keys     keySpace
-	buckets  bucketSet
-	watchers watcherSet
-	sessions []atomic.Pointer[session]
+	options     Options
+	keys        keySpace
+	buckets     bucketSet
+	watchers    watcherSet
+	undoClients []*undoClient
+	sessions    []atomic.Pointer[session]
 	// Each of these bounds the calls of one kind that run beside the workers.
 	slowReadSlots, heldPutSlots, waitSlots, sequenceSlots, retirementSlots chan struct{}
 
@@ -88,6 +89,7 @@ func Start(options Options) (*Workload, error) {
 	}
 	random := rand.New(rand.NewPCG(options.Seed, math.MaxUint64))
 	w.startWatchers(random)
+	w.startUndoClients()
 	for index := range options.WorkerCount {
 		w.goroutines.Go(func() { w.runWorker(rand.New(rand.NewPCG(options.Seed, uint64(index)+1))) })
 	}
