@@ -142,6 +142,29 @@ func verifyFixture(t *testing.T, archive []byte) {
 	status, err = cluster.GetStatus()
 	require.NoError(t, err)
 	require.Zero(t, status.Repair.RepairedFragmentCount)
+	for _, expected := range phases {
+		verifyUsageAndUndelete(t, cluster.NewClient("reader"), expected.Bucket)
+	}
+}
+
+// verifyUsageAndUndelete compares a bucket's stored counters with its listing, and deletes and restores its objects.
+func verifyUsageAndUndelete(t *testing.T, store *client.Client, bucket string) {
+	ctx := t.Context()
+	counted, err := store.GetUsage(ctx, bucket, "")
+	require.NoError(t, err)
+	require.NoError(t, store.UpdateBucket(ctx, bucket, client.BucketUpdate{Retention: new(time.Hour)}))
+	var listed client.Usage
+	for entry, err := range store.List(ctx, bucket, client.ListOptions{}) {
+		require.NoError(t, err)
+		listed.ObjectCount++
+		listed.ObjectBytes += entry.Size
+		_, err = store.Delete(ctx, bucket, entry.Key, client.DeleteOptions{})
+		require.NoError(t, err)
+		_, err = store.Undelete(ctx, bucket, entry.Key, client.UndeleteOptions{})
+		require.NoError(t, err)
+		verifyContent(t, store, bucket, entry.Key)
+	}
+	require.Equal(t, listed, counted)
 }
 
 func verifyPhase(t *testing.T, cluster *simcluster.Cluster, expected phase) {

@@ -49,8 +49,19 @@ func (r *replica) applyInBatches(entries [][]byte) {
 	}
 }
 
-func BenchmarkCommit(b *testing.B) {
-	r := newBenchmarkReplica(b)
+// runWithAndWithoutRetention selects a retention that ends before a read lease does.
+func runWithAndWithoutRetention(b *testing.B, benchmark func(*testing.B, *replica)) {
+	b.Run("Default", func(b *testing.B) { benchmark(b, newBenchmarkReplica(b)) })
+	b.Run("Retention", func(b *testing.B) {
+		r := newBenchmarkReplica(b)
+		r.setPolicy(versioningDisabled, shortRetentionMs)
+		benchmark(b, r)
+	})
+}
+
+func BenchmarkCommit(b *testing.B) { runWithAndWithoutRetention(b, measureCommits) }
+
+func measureCommits(b *testing.B, r *replica) {
 	entries := r.encodePuts(b.N)
 	b.ReportAllocs()
 	b.ResetTimer()
@@ -58,12 +69,13 @@ func BenchmarkCommit(b *testing.B) {
 }
 
 // BenchmarkReclaim measures garbage collection and acknowledgement per commit.
-func BenchmarkReclaim(b *testing.B) {
-	r := newBenchmarkReplica(b)
+func BenchmarkReclaim(b *testing.B) { runWithAndWithoutRetention(b, measureReclamation) }
+
+func measureReclamation(b *testing.B, r *replica) {
 	r.applyInBatches(r.encodePuts(b.N))
 	b.ReportAllocs()
 	b.ResetTimer()
-	r.advanceTime(pastLeaseMs)
+	r.advanceTime(2 * pastLeaseMs)
 	r.drainDeletes()
 }
 

@@ -25,6 +25,9 @@
 //
 //	Row           One for each                                        File
 //	version       key that exists: inline data, a stripe or parts     commit.go
+//	retained      noncurrent version or delete marker                 retained.go, undelete.go
+//	retirement    retained row, in the order of expiry                retention.go
+//	reference     content that several rows share                     references.go
 //	outcome       decided write ID                                    outcome.go
 //	tombstone     deleted key of a write-once bucket                  immutable.go
 //	attempt       accepted stripe, with its present locations         attempt.go, replace.go
@@ -46,9 +49,9 @@
 //
 // # Time
 //
-// Shard time advances only through Tick entries, so it stops without a quorum. It measures read leases and idle
-// uploads. The ID horizon is a wall-clock time that trails by write_id_retention and never decreases. Each tick
-// does a bounded amount of the expiry that is due.
+// Shard time advances only through Tick entries, so it stops without a quorum. It measures read leases, retention
+// and idle uploads. The ID horizon is a wall-clock time that trails by write_id_retention and never decreases.
+// Each tick does a bounded amount of the expiry that is due.
 //
 // # Invariants
 //
@@ -58,8 +61,8 @@
 //     the previous one. The version is that entry's log index, so it never repeats.
 //  3. One outcome. A write ID keeps its first outcome. Every command may be duplicated or delayed.
 //  4. Dead is final. Verdicts change only along the arrows above, so the first of a commit and an abort wins.
-//  5. Retention. The fragments of a version are kept while it is current, and for a read lease after it was
-//     superseded or last extended.
+//  5. Retention. The fragments of a version are kept while it is current or retained, and for a read lease after
+//     that or after its last extension.
 //  6. Safe expiry. Outcomes and dead attempts are removed only below the ID horizon, where every ID is refused.
 //  7. Immutability. An immutable version is replaced only by the same bytes, which are immutable too, or by a
 //     delete. A key of a write-once bucket never holds other bytes, even after a delete.

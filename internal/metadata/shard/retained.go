@@ -118,10 +118,20 @@ func (t *transaction) extendHistory(previous *row.Version, next *protocol.Object
 	}
 	if policy.GetEffectiveVersioning() == protocol.Versioning_VERSIONING_ENABLED {
 		next.VersionId = t.index
-	} else if null := t.findRetained(t.command.BucketId, t.command.Key, protocol.NullVersionID); null != nil {
-		t.removeRetained(t.command.BucketId, t.command.Key, null)
+	} else {
+		t.removeRetainedNull()
 	}
 	t.retainVersion(previous, next)
+}
+
+func (t *transaction) removeRetainedNull() {
+	bucketID := t.command.BucketId
+	if countRetainedRows(t.buckets[bucketID]) == 0 {
+		return
+	}
+	if null := t.findRetained(bucketID, t.command.Key, protocol.NullVersionID); null != nil {
+		t.removeRetained(bucketID, t.command.Key, null)
+	}
 }
 
 // retainVersion retains previous, the current version or nil, unless the policy forbids it or next has the same ID.
