@@ -229,5 +229,9 @@ func (d *draft) reconcileRecoveredBuckets() {
 			// This voids the seal of a deletion that the map has lost.
 			bucket.SealGeneration += d.Epoch
 		}
+		if !bucket.IsDeleted && (bucket.RetentionPolicy != nil) {
+			// A shard may have a later policy that the map has lost, and would expire versions by that one.
+			bucket.RetentionPolicy.Epoch = d.Epoch
+		}
 	}
 }
