@@ -14,7 +14,10 @@ import (
 var errManifestsDisagree = errors.New("the manifest of an enclosing run describes other content")
 
 // runStatus is shared by the plans of one run's keys.
-type runStatus struct{ isIncomplete atomic.Bool }
+type runStatus struct {
+	manifestVersionID VersionID
+	isIncomplete      atomic.Bool
+}
 
 // plannedRun is a run whose prefix contains the key that is being planned.
 type plannedRun struct {
@@ -51,11 +54,11 @@ func isManifestKey(key string) bool {
 	return (key == ManifestName) || strings.HasSuffix(key, "/"+ManifestName)
 }
 
-// planRestorations passes the plan of each key that begins with prefix to emit.
+// planRestorations passes the plan of each key below the prefix to emit.
 // It lists the prefix twice, so that it holds the files only of the runs that contain the present key.
-func (c *Client) planRestorations(ctx context.Context, bucket, prefix string, emit func(*keyRestoration)) error {
-	entries := c.ListVersions(ctx, bucket, ListVersionsOptions{ListOptions: ListOptions{Prefix: prefix}})
-	manifests, err := findManifests(entries)
+func (r *prefixRestoration) planRestorations(ctx context.Context, emit func(*keyRestoration)) error {
+	entries := r.client.ListVersions(ctx, r.bucket, ListVersionsOptions{ListOptions: ListOptions{Prefix: r.prefix}})
+	manifests, err := r.findManifests(ctx, entries)
 	if err != nil {
 		return err
 	}
@@ -70,7 +73,7 @@ func (c *Client) planRestorations(ctx context.Context, bucket, prefix string, em
 			plan = nil
 		}
 		if plan == nil {
-			runs, err = c.openRuns(ctx, closeRuns(runs, entry.Key, emit), manifests, entry.Key)
+			runs, err = r.client.openRuns(ctx, closeRuns(runs, entry.Key, emit), manifests, entry.Key)
 			if err != nil {
 				return err
 			}
@@ -106,9 +109,18 @@ func (r plannedRun) emitMissingFiles(emit func(*keyRestoration)) {
 	}
 }
 
-// findManifests returns the newest version of each manifest, by the prefix of its run.
-func findManifests(entries iter.Seq2[VersionEntry, error]) (map[string]VersionEntry, error) {
+// findManifests returns the selected or else the newest version of each manifest, by the prefix of its run.
+func (r *prefixRestoration) findManifests(
+	ctx context.Context, entries iter.Seq2[VersionEntry, error],
+) (map[string]VersionEntry, error) {
 	manifests := map[string]VersionEntry{}
+	if r.options.ManifestVersionID != 0 {
+		run, err := r.client.readManifestVersion(ctx, r.bucket, r.prefix+ManifestName, r.options.ManifestVersionID)
+		if err != nil {
+			return nil, err
+		}
+		manifests[r.prefix] = VersionEntry{ListEntry: ListEntry{ObjectInfo: run.ManifestInfo}}
+	}
 	for entry, err := range entries {
 		if err != nil {
 			return nil, err
@@ -146,7 +158,8 @@ func (c *Client) openRuns(
 		}
 		run.Manifest.sortEntries()
 		runs = append(runs, plannedRun{
-			runStatus: &runStatus{}, prefix: prefix, files: run.Manifest.Files, publishedAt: manifest.ModifiedAt,
+			runStatus: &runStatus{manifestVersionID: manifest.VersionID},
+			prefix:    prefix, files: run.Manifest.Files, publishedAt: manifest.ModifiedAt,
 			hasHistory: make([]bool, len(run.Manifest.Files)),
 		})
 	}
@@ -177,6 +190,9 @@ func newKeyRestoration(key string, runs []plannedRun) *keyRestoration {
 func (p *keyRestoration) acceptsVersion(entry VersionEntry) bool {
 	if len(p.requirements) > 0 {
 		return entry.mayHoldFile(p.requirements[0].file)
+	}
+	if p.describedRun != nil {
+		return entry.VersionID == p.describedRun.manifestVersionID
 	}
 	return !entry.IsDeleteMarker && (entry.IsLatest || !entry.RetiredAt.Before(p.minRetiredAt))
 }

@@ -20,6 +20,9 @@ var errContentNotRetained = errors.New("no version with the content in the manif
 type UndeletePrefixOptions struct {
 	// IsDryRun changes nothing, and reports what would be restored.
 	IsDryRun bool
+	// ManifestVersionID, if set, selects the run of that version of PREFIX/manifest.json instead of the newest one.
+	// Another current manifest is deleted first, but only if every file of the selected run is retained.
+	ManifestVersionID VersionID
 	// OnRestored receives each restored version, as it was listed. It is never called concurrently.
 	OnRestored func(ObjectInfo)
 }
@@ -55,17 +58,41 @@ func (c *Client) UndeletePrefix(
 	ctx context.Context, bucket, prefix string, options UndeletePrefixOptions,
 ) (RestoredObjects, error) {
 	r := &prefixRestoration{client: c, bucket: bucket, prefix: joinKey(prefix, ""), options: options}
-	err := r.restoreAll(admission.WithoutQueueBound(ctx))
+	ctx = admission.WithoutQueueBound(ctx)
+	err := r.deleteOtherManifest(ctx)
+	if err == nil {
+		err = r.restoreAll(ctx)
+	}
 	if err == nil {
 		err = newRunError(ErrNotFound, "these files could not be restored, and so neither their manifests", r.problems)
 	}
 	return r.result, wrapError("undelete", bucket, prefix, err)
 }
 
+// deleteOtherManifest keeps a later run from appearing published while its files are replaced.
+func (r *prefixRestoration) deleteOtherManifest(ctx context.Context) error {
+	if (r.options.ManifestVersionID == 0) || r.options.IsDryRun {
+		return nil
+	}
+	current, err := r.client.Stat(ctx, r.bucket, r.prefix+ManifestName)
+	if errors.Is(err, ErrNotFound) || (current.VersionID == r.options.ManifestVersionID) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	dryRun := UndeletePrefixOptions{IsDryRun: true, ManifestVersionID: r.options.ManifestVersionID}
+	_, err = r.client.UndeletePrefix(ctx, r.bucket, r.prefix, dryRun)
+	if err != nil {
+		return err
+	}
+	return r.client.retireCurrent(ctx, current)
+}
+
 func (r *prefixRestoration) restoreAll(ctx context.Context) error {
 	manifestsByDepth := map[int][]*keyRestoration{}
 	err := r.restoreConcurrently(ctx, func(ctx context.Context, start func(*keyRestoration)) error {
-		return r.client.planRestorations(ctx, r.bucket, r.prefix, func(plan *keyRestoration) {
+		return r.planRestorations(ctx, func(plan *keyRestoration) {
 			if !isManifestKey(plan.key) {
 				start(plan)
 				return
@@ -134,29 +161,42 @@ func (r *prefixRestoration) restoreVersion(ctx context.Context, current *Version
 		return nil
 	}
 	condition := Condition{IfAbsent: true}
+	var err error
 	switch {
 	case current == nil:
-	case r.client.wouldDiscard(*current):
-		return fmt.Errorf("%w: the bucket would not retain the key's current version", ErrPreconditionFailed)
 	case current.IsImmutable:
-		options := DeleteOptions{Condition: Condition{IfVersion: current.Version}}
-		_, err := r.client.Delete(ctx, r.bucket, current.Key, options)
-		if err != nil {
-			return err
-		}
+		err = r.client.retireCurrent(ctx, current.ObjectInfo)
 	default:
 		condition = Condition{IfVersion: current.Version}
+		err = r.client.checkRetainable(current.ObjectInfo)
+	}
+	if err != nil {
+		return err
 	}
 	options := UndeleteOptions{Condition: condition, VersionID: selected.VersionID}
-	_, err := r.client.Undelete(ctx, r.bucket, selected.Key, options)
+	_, err = r.client.Undelete(ctx, r.bucket, selected.Key, options)
 	return err
 }
 
-// wouldDiscard reports whether a delete would lose a current version.
-func (c *Client) wouldDiscard(current VersionEntry) bool {
+// retireCurrent deletes a current version, if the bucket will retain it.
+func (c *Client) retireCurrent(ctx context.Context, current ObjectInfo) error {
+	err := c.checkRetainable(current)
+	if err == nil {
+		options := DeleteOptions{Condition: Condition{IfVersion: current.Version}}
+		_, err = c.Delete(ctx, current.Bucket, current.Key, options)
+	}
+	return err
+}
+
+// checkRetainable fails if a delete would lose a current version.
+func (c *Client) checkRetainable(current ObjectInfo) error {
 	policy := c.router.View().BucketByName(current.Bucket).GetRetentionPolicy()
 	isSuspended := Versioning(policy.GetEffectiveVersioning()) == VersioningSuspended
-	return !policy.RetainsVersions() || (isSuspended && (current.VersionID == NullVersionID))
+	if !policy.RetainsVersions() || (isSuspended && (current.VersionID == NullVersionID)) {
+		return fmt.Errorf("%w: the bucket would not retain the current version of %q",
+			ErrPreconditionFailed, current.Key)
+	}
+	return nil
 }
 
 func (r *prefixRestoration) recordResult(selected VersionEntry) {

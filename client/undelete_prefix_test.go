@@ -119,6 +119,27 @@ func TestUndeletePrefixSkipsFilesOfEarlierRun(t *testing.T) {
 	})
 }
 
+func TestUndeletePrefixReplacesLaterRunOnlyByCompleteOne(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.setVersioning(client.VersioningEnabled)
+		files := generateNestedRun()
+		first := f.publishFiles(bucket, "run", files)
+		f.deletePrefix(bucket, "run")
+		second := f.publishFiles(bucket, "run", fstest.MapFS{"a": {Data: []byte("2")}, "b": {Data: []byte("2")}})
+
+		options := client.UndeletePrefixOptions{ManifestVersionID: first.ManifestInfo.VersionID}
+		_, err := f.store.UndeletePrefix(f.ctx, bucket, "run", options)
+		require.NoError(t, err)
+		f.requireDownload("run", files)
+
+		f.deleteVersion("run/a", client.VersionID(second.Manifest.Files[0].Version))
+		options.ManifestVersionID = second.ManifestInfo.VersionID
+		_, err = f.store.UndeletePrefix(f.ctx, bucket, "run", options)
+		require.ErrorIs(t, err, client.ErrNotFound)
+		require.NoError(t, f.verifyStoredRun(bucket, "run"))
+	})
+}
+
 func TestUndeletePrefixPublishesNoRunWithExpiredFile(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.setRetention(10 * time.Second)

@@ -133,6 +133,7 @@ func TestVersioningKeepsOneNullVersion(t *testing.T) {
 		f.requireContent("key", []byte("first"))
 		f.deleteVersion("key", first.VersionID)
 		f.requireHistory("key")
+		f.requireHistory("key2", null)
 	})
 }
 

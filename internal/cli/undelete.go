@@ -31,7 +31,8 @@ func (a *application) newUndeleteCommand() *cobra.Command {
 				if hasSlash && (strings.Trim(prefix, "/") == "") {
 					return newUsageError("PREFIX is empty; to restore the whole bucket, omit the slash")
 				}
-				return a.undeletePrefix(ctx, store, bucket, prefix, isDryRun)
+				selection := client.UndeletePrefixOptions{IsDryRun: isDryRun, ManifestVersionID: options.VersionID}
+				return a.undeletePrefix(ctx, store, bucket, prefix, selection)
 			}
 			bucket, key, err := parseObjectPath(arguments[0])
 			if err != nil {
@@ -48,12 +49,12 @@ func (a *application) newUndeleteCommand() *cobra.Command {
 		}),
 	}
 	addWriteFlags(command, &options.Identity, &options.Condition)
-	addVersionIDFlag(command, &options.VersionID, "restore the version with this `ID`, even if the key exists")
+	addVersionIDFlag(command, &options.VersionID,
+		"restore the version with this `ID`, even if the key exists; with --recursive, that of the run's manifest")
 	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "restore every deleted key below PREFIX/")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "with --recursive, only list what would be restored")
-	for _, name := range []string{"if-version", "write-id", versionIDFlag} {
-		command.MarkFlagsMutuallyExclusive("recursive", name)
-	}
+	command.MarkFlagsMutuallyExclusive("recursive", "if-version")
+	command.MarkFlagsMutuallyExclusive("recursive", "write-id")
 	return command
 }
 
@@ -82,13 +83,13 @@ func describeMissingRetention(ctx context.Context, store *client.Client, bucket 
 }
 
 func (a *application) undeletePrefix(
-	ctx context.Context, store *client.Client, bucket, prefix string, isDryRun bool,
+	ctx context.Context, store *client.Client, bucket, prefix string, options client.UndeletePrefixOptions,
 ) error {
 	bar := a.newCountProgressBar("undelete")
 	action := "restored"
-	options := client.UndeletePrefixOptions{IsDryRun: isDryRun, OnRestored: func(client.ObjectInfo) { bar.add(1) }}
+	options.OnRestored = func(client.ObjectInfo) { bar.add(1) }
 	var printErr error
-	if isDryRun {
+	if options.IsDryRun {
 		action = "would restore"
 		options.OnRestored = func(info client.ObjectInfo) {
 			printErr = cmp.Or(printErr, a.printListEntry(client.ListEntry{ObjectInfo: info}))
