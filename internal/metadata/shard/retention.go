@@ -73,15 +73,23 @@ func (t *transaction) expireVersions() {
 // expireBucketVersions removes up to limit of the bucket's rows that were retired before endMs.
 func (t *transaction) expireBucketVersions(bucketID protocol.BucketID, endMs uint64, limit int) (removedCount int) {
 	prefix := t.makeKey(tableRetirements).addBucketID(bucketID)
-	start := t.makeRetirementKey(bucketID, t.buckets[bucketID].MinRetiredMs)
+	bucket := t.buckets[bucketID]
+	start := t.makeRetirementKey(bucketID, bucket.MinRetiredMs).addUint64(bucket.MinRetiredSequence)
 	minRetiredMs := t.state.ShardTimeMs
+	var minSequence uint64
 	for position, key := range t.scanRange(start, prefix.computeEnd()) {
 		retiredMs := binary.BigEndian.Uint64(position[len(prefix):])
-		if (retiredMs >= endMs) || (removedCount == limit) {
+		sequence := binary.BigEndian.Uint64(position[len(prefix)+8:])
+		if retiredMs >= endMs {
+			// A row with this time and a lower sequence may still be added.
 			minRetiredMs = retiredMs
 			break
 		}
-		sequence := binary.BigEndian.Uint64(position[len(prefix)+8:])
+		if removedCount == limit {
+			minRetiredMs = retiredMs
+			minSequence = sequence
+			break
+		}
 		retained := t.getRetained(bucketID, string(key), sequence)
 		if retained == nil {
 			t.recordError(protocol.Errorf(protocol.Code_INTERNAL, "row %x names no retained version", position))
@@ -90,6 +98,9 @@ func (t *transaction) expireBucketVersions(bucketID protocol.BucketID, endMs uin
 		t.removeRetained(bucketID, string(key), retained)
 		removedCount++
 	}
-	t.updateBucket(bucketID, func(bucket *row.Bucket) { bucket.MinRetiredMs = minRetiredMs })
+	t.updateBucket(bucketID, func(bucket *row.Bucket) {
+		bucket.MinRetiredMs = minRetiredMs
+		bucket.MinRetiredSequence = minSequence
+	})
 	return removedCount
 }

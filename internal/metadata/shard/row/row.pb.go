@@ -458,10 +458,11 @@ type Bucket struct {
 	RetainedCount     uint64 `protobuf:"varint,11,opt,name=retained_count,json=retainedCount,proto3" json:"retained_count,omitempty"`
 	RetainedBytes     uint64 `protobuf:"varint,12,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
 	DeleteMarkerCount uint64 `protobuf:"varint,13,opt,name=delete_marker_count,json=deleteMarkerCount,proto3" json:"delete_marker_count,omitempty"`
-	// A lower bound of Retained.retired_ms among the bucket's rows.
-	MinRetiredMs  uint64 `protobuf:"varint,14,opt,name=min_retired_ms,json=minRetiredMs,proto3" json:"min_retired_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Together, a lower bound of (retired_ms, sequence) among the bucket's retained rows. Expiry continues there.
+	MinRetiredMs       uint64 `protobuf:"varint,14,opt,name=min_retired_ms,json=minRetiredMs,proto3" json:"min_retired_ms,omitempty"`
+	MinRetiredSequence uint64 `protobuf:"varint,15,opt,name=min_retired_sequence,json=minRetiredSequence,proto3" json:"min_retired_sequence,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -574,6 +575,13 @@ func (x *Bucket) GetDeleteMarkerCount() uint64 {
 func (x *Bucket) GetMinRetiredMs() uint64 {
 	if x != nil {
 		return x.MinRetiredMs
+	}
+	return 0
+}
+
+func (x *Bucket) GetMinRetiredSequence() uint64 {
+	if x != nil {
+		return x.MinRetiredSequence
 	}
 	return 0
 }
@@ -1458,7 +1466,7 @@ const file_row_proto_rawDesc = "" +
 	"\x13has_previous_period\x18\x04 \x01(\bR\x11hasPreviousPeriod\"@\n" +
 	"\x06Cursor\x12\x1c\n" +
 	"\tprocessed\x18\x01 \x01(\fR\tprocessed\x12\x18\n" +
-	"\atrimmed\x18\x02 \x01(\fR\atrimmed\"\xf7\x03\n" +
+	"\atrimmed\x18\x02 \x01(\fR\atrimmed\"\xa9\x04\n" +
 	"\x06Bucket\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12!\n" +
 	"\fobject_bytes\x18\x02 \x01(\x04R\vobjectBytes\x12'\n" +
@@ -1472,7 +1480,8 @@ const file_row_proto_rawDesc = "" +
 	"\x0eretained_count\x18\v \x01(\x04R\rretainedCount\x12%\n" +
 	"\x0eretained_bytes\x18\f \x01(\x04R\rretainedBytes\x12.\n" +
 	"\x13delete_marker_count\x18\r \x01(\x04R\x11deleteMarkerCount\x12$\n" +
-	"\x0emin_retired_ms\x18\x0e \x01(\x04R\fminRetiredMs\"\xf9\x01\n" +
+	"\x0emin_retired_ms\x18\x0e \x01(\x04R\fminRetiredMs\x120\n" +
+	"\x14min_retired_sequence\x18\x0f \x01(\x04R\x12minRetiredSequence\"\xf9\x01\n" +
 	"\aVersion\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12\x1f\n" +
 	"\vinline_data\x18\x02 \x01(\fR\n" +

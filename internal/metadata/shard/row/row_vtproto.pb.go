@@ -164,6 +164,7 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.RetainedBytes = m.RetainedBytes
 	r.DeleteMarkerCount = m.DeleteMarkerCount
 	r.MinRetiredMs = m.MinRetiredMs
+	r.MinRetiredSequence = m.MinRetiredSequence
 	if rhs := m.RetentionPolicy; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *protocol.RetentionPolicy
@@ -736,6 +737,9 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 		return false
 	}
 	if this.MinRetiredMs != that.MinRetiredMs {
+		return false
+	}
+	if this.MinRetiredSequence != that.MinRetiredSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1508,6 +1512,11 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinRetiredSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRetiredSequence))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.MinRetiredMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRetiredMs))
@@ -2582,6 +2591,9 @@ func (m *Bucket) SizeVT() (n int) {
 	}
 	if m.MinRetiredMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinRetiredMs))
+	}
+	if m.MinRetiredSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinRetiredSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4095,6 +4107,25 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinRetiredMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRetiredSequence", wireType)
+			}
+			m.MinRetiredSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinRetiredSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
