@@ -11,6 +11,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Many conditional writers of one key](conditional-writers.md)
 - [The ID horizon under wrong clocks](id-horizon.md)
 - [Immutable content](immutable-content.md)
+- [Retained versions and undelete](retained-versions.md)
 - [Deleting a bucket and creating it again](bucket-deletion.md)
 - [Driving ticks and deletes](ticks-and-deletes.md)
 - [Where the collector keeps its unconfirmed fragments](unconfirmed-fragments.md)
