@@ -19,13 +19,15 @@ var ignoredHeaders = newSet(
 	"X-Amz-Date", "X-Amz-Content-Sha256", "X-Amz-Decoded-Content-Length", "X-Amz-Trailer",
 	"X-Amz-Sdk-Checksum-Algorithm", "X-Amz-User-Agent", "X-Amz-Api-Version", "X-Amz-Te",
 	// These have no effect without object lock, billing, archival storage and annotations.
-	"X-Amz-Request-Payer", "X-Amz-Bypass-Governance-Retention", "X-Amz-Optional-Object-Attributes",
+	"X-Amz-Request-Payer", "X-Amz-Optional-Object-Attributes",
 	"X-Amz-Object-Annotation-Directive",
+	// Only the deletion of a version obeys this.
+	bypassRetentionHeader,
 	// Clients send one set of headers with every request of a transfer.
 	"X-Amz-Metadata-Directive", "X-Amz-Tagging-Directive", "X-Amz-Tagging", "X-Amz-Checksum-Mode",
 	"X-Amz-Checksum-Type",
 	// Clients that copy an object repeat the headers of its HEAD response.
-	requestIDHeader, "X-Amz-Id-2", regionHeader, "X-Amz-Version-Id", "X-Amz-Tagging-Count", "X-Amz-Mp-Parts-Count",
+	requestIDHeader, "X-Amz-Id-2", regionHeader, versionIDHeader, "X-Amz-Tagging-Count", "X-Amz-Mp-Parts-Count",
 	"X-Amz-Missing-Meta", versionHeader,
 )
 
@@ -53,11 +55,6 @@ func (c *call) refuseUnsupportedInput() error {
 		if !c.operation.acceptsParameter(name, values[0]) {
 			return apierror.NotImplemented.Errorf(
 				"the query parameter %.64q is not supported with %s", name, c.request.Method)
-		}
-	}
-	if c.query.Has("versionId") {
-		if err := validateVersionID(c.query.Get("versionId")); err != nil {
-			return err
 		}
 	}
 	for name, values := range c.request.Header {
@@ -116,14 +113,6 @@ func (o *operation) acceptsHeader(name string, values []string) bool {
 		return o.subresource == "uploads"
 	}
 	return o.isRead() && !isConditionOrExtension
-}
-
-// validateVersionID accepts only the ID of an object in an unversioned bucket.
-func validateVersionID(versionID string) error {
-	if (versionID != nullVersionID) && (versionID != "") {
-		return apierror.NotImplemented.Errorf("versioning is not supported: the version ID must be %q", nullVersionID)
-	}
-	return nil
 }
 
 func newSet(elements ...string) map[string]bool {

@@ -96,14 +96,23 @@ func (c *call) checkBucketConfiguration() error {
 		XMLName xml.Name `xml:"CreateBucketConfiguration"`
 		// Every region names this cluster.
 		LocationConstraint string
-		Unsupported        []anyElement `xml:",any"`
+		unsupportedElements
 	}
 	if err := c.readXML(&configuration, maxSmallXMLBytes); err != nil {
 		return err
 	}
-	if len(configuration.Unsupported) > 0 {
-		return apierror.NotImplemented.Errorf("the element %.64q is not supported", configuration.Unsupported[0].XMLName.Local)
+	return configuration.refuseUnsupported()
+}
+
+// updateBucket changes a setting, and responds with status.
+func (c *call) updateBucket(update client.BucketUpdate, status int) error {
+	if err := c.authorizeBucketChange(); err != nil {
+		return err
 	}
+	if err := c.Client.UpdateBucket(c.ctx, c.bucket, update); err != nil {
+		return err
+	}
+	c.writeHeader(status)
 	return nil
 }
 
@@ -120,11 +129,16 @@ func (c *call) deleteBucket() error {
 
 // requireBucket checks that the bucket exists and that the caller has some grant on it.
 func (c *call) requireBucket() error {
-	if err := c.authorizeAny(c.bucket); err != nil {
-		return err
-	}
-	_, err := c.Client.GetBucket(c.ctx, c.bucket)
+	_, err := c.getAuthorizedBucket()
 	return err
+}
+
+// getAuthorizedBucket describes the bucket to a caller with any grant on it.
+func (c *call) getAuthorizedBucket() (client.BucketInfo, error) {
+	if err := c.authorizeAny(c.bucket); err != nil {
+		return client.BucketInfo{}, err
+	}
+	return c.Client.GetBucket(c.ctx, c.bucket)
 }
 
 func (c *call) headBucket() error {

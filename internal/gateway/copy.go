@@ -24,36 +24,45 @@ type copyResult struct {
 	checksumElements
 }
 
-// parseCopySource returns the source's bucket and key, if the caller may read them.
-func (c *call) parseCopySource() (bucket, key string, err error) {
-	escapedPath, versionID, hasVersionID := strings.Cut(c.request.Header.Get(copySourceHeader), "?versionId=")
-	if hasVersionID {
-		if err := validateVersionID(versionID); err != nil {
-			return "", "", err
-		}
-	}
-	path, err := url.QueryUnescape(escapedPath) // s5cmd encodes a space as "+" here.
-	if bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/"); err != nil || key == "" {
-		return "", "", apierror.InvalidArgument.Errorf("x-amz-copy-source must be a URL-encoded BUCKET/KEY")
-	}
-	if err := validateResource(bucket, key); err != nil {
-		return "", "", err
-	}
-	return bucket, key, c.authorize(bucket, clustermap.Read, clustermap.RequireKey(key))
+// copySource is a parsed x-amz-copy-source header.
+type copySource struct {
+	bucket, key string
+	versionID   client.VersionID
 }
 
-// openCopySource opens the source's current version, if it satisfies the x-amz-copy-source-if-* headers.
-func (c *call) openCopySource(requested *client.Range) (*client.Reader, error) {
-	bucket, key, err := c.parseCopySource()
+// parseCopySource fails unless the caller may read the source.
+func (c *call) parseCopySource() (copySource, error) {
+	escapedPath, versionText, _ := strings.Cut(c.request.Header.Get(copySourceHeader), "?versionId=")
+	versionID, err := parseVersionID(versionText)
 	if err != nil {
-		return nil, err
+		return copySource{}, err
 	}
-	ctx := c.newReadContext(c.selectCopyStep(requested))
-	reader, err := c.Client.Get(ctx, bucket, key, client.GetOptions{Range: requested})
-	if err != nil {
+	path, err := url.QueryUnescape(escapedPath) // s5cmd encodes a space as "+" here.
+	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if (err != nil) || (key == "") {
+		return copySource{}, apierror.InvalidArgument.Errorf("x-amz-copy-source must be a URL-encoded BUCKET/KEY")
+	}
+	if err := validateResource(bucket, key); err != nil {
+		return copySource{}, err
+	}
+	return copySource{bucket, key, versionID}, c.authorize(bucket, clustermap.Read, clustermap.RequireKey(key))
+}
+
+// openCopySource opens the source, if it satisfies the x-amz-copy-source-if-* headers.
+func (c *call) openCopySource(source copySource, requested *client.Range) (*client.Reader, error) {
+	ctx := c.newReadContext(source.versionID, c.selectCopyStep(requested))
+	options := client.GetOptions{VersionID: source.versionID, Range: requested}
+	reader, err := c.Client.Get(ctx, source.bucket, source.key, options)
+	switch {
+	case errors.Is(err, client.ErrDeleteMarker):
+		return nil, apierror.InvalidRequest.Errorf("%v", err)
+	case errors.Is(err, client.ErrNotFound) && (source.versionID != 0):
+		return nil, apierror.NoSuchVersion.Errorf("%v", err)
+	case err != nil:
 		return nil, err
 	}
 	info := reader.Info()
+	c.setReadVersionID(sourceVersionIDHeader, &info)
 	isModified, err := evaluateReadConditions(c.request.Header, copySourceHeader+"-", &info)
 	if err == nil && !isModified {
 		err = apierror.PreconditionFailed.Errorf("the source does not satisfy x-amz-copy-source-if-none-match or -if-modified-since")
@@ -69,20 +78,28 @@ func (c *call) copyObject() error {
 	if err != nil {
 		return err
 	}
-	sourceBucket, sourceKey, err := c.parseCopySource()
+	source, err := c.parseCopySource()
 	if err != nil {
 		return err
+	}
+	parameters := []string{formatCondition(options.Condition), source.bucket, source.key}
+	if hasFixedContent(source.versionID) {
+		parameters = append(parameters, source.versionID.String())
 	}
 	write := repeatableWrite{
 		identity:      options.Identity,
 		condition:     options.Condition,
-		requestDigest: c.computeRequestDigest(formatCondition(options.Condition), sourceBucket, sourceKey),
+		requestDigest: c.computeRequestDigest(parameters...),
 		mustFence:     true,
 		// The ETag of a copy is an MD5, without the suffix of multipart and native objects.
 		isPossibleETag: func(etag string) bool { return !strings.Contains(etag, "-") },
 	}
-	info, err := c.storeCopy(options, write.requestDigest)
+	info, err := c.storeCopy(source, options, write.requestDigest)
 	if err != nil {
+		if !hasFixedContent(source.versionID) {
+			// An earlier try may have copied another version.
+			c.response.Header().Del(sourceVersionIDHeader)
+		}
 		info, err = c.findFirstResult(write, err)
 	}
 	if err != nil {
@@ -93,24 +110,27 @@ func (c *call) copyObject() error {
 	if info.ETag != "" {
 		result.ETag = quoteETag(info.ETag)
 	}
-	c.setVersionHeaders(info.Version, info.WriteID)
+	c.setCommitHeaders(&info)
 	return c.writeXML(result)
 }
 
-func (c *call) storeCopy(options client.PutOptions, requestDigest string) (client.ObjectInfo, error) {
+func (c *call) storeCopy(
+	selected copySource, options client.PutOptions, requestDigest string,
+) (client.ObjectInfo, error) {
 	replacesMetadata, metadataErr := c.parseDirective("X-Amz-Metadata-Directive")
 	replacesTags, tagsErr := c.parseDirective("X-Amz-Tagging-Directive")
 	declared, checksumErr := c.parseChecksum()
 	if err := cmp.Or(metadataErr, tagsErr, checksumErr); err != nil {
 		return client.ObjectInfo{}, err
 	}
-	reader, err := c.openCopySource(nil)
+	reader, err := c.openCopySource(selected, nil)
 	if err != nil {
 		return client.ObjectInfo{}, err
 	}
 	defer reader.Close()
 	source := reader.Info()
-	if source.Bucket == c.bucket && source.Key == c.key {
+	restoresVersion := hasFixedContent(selected.versionID) || ((selected.versionID != 0) && c.isVersioned(c.bucket))
+	if (source.Bucket == c.bucket) && (source.Key == c.key) && !restoresVersion {
 		if !replacesMetadata && declared.algorithm == nil {
 			return client.ObjectInfo{}, apierror.InvalidRequest.Errorf("a copy of an object to itself must replace its metadata or its checksum")
 		}
@@ -158,7 +178,11 @@ func (c *call) copyPart() error {
 	if err != nil {
 		return err
 	}
-	reader, err := c.openCopySource(requested)
+	selected, err := c.parseCopySource()
+	if err != nil {
+		return err
+	}
+	reader, err := c.openCopySource(selected, requested)
 	if err != nil {
 		return err
 	}
@@ -172,7 +196,7 @@ func (c *call) copyPart() error {
 		return err
 	}
 	defer body.close()
-	source := encodePartSource(reader.Info(), requested != nil)
+	source := encodePartSource(reader.Info(), selected.versionID, requested != nil)
 	part, err := c.storeCopiedPart(partNumber, body, source)
 	if err != nil {
 		return err

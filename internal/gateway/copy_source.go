@@ -20,7 +20,7 @@ const (
 
 // partSource identifies the object that a part was copied from.
 type partSource struct {
-	// nameHash covers the bucket name and the key.
+	// nameHash covers the bucket name, the key, and any version ID with fixed content that the request named.
 	nameHash uint64
 	version  uint64
 	// contentHash is equal for two versions with the same bytes and part boundaries.
@@ -28,8 +28,11 @@ type partSource struct {
 	isRange     bool
 }
 
-func encodePartSource(source client.ObjectInfo, isRange bool) string {
+func encodePartSource(source client.ObjectInfo, requestedID client.VersionID, isRange bool) string {
 	nameHash := xxh3.HashString(source.Bucket + "/" + source.Key)
+	if hasFixedContent(requestedID) {
+		nameHash = xxh3.HashStringSeed(requestedID.String(), nameHash)
+	}
 	contentHash := binary.BigEndian.Uint64(source.Checksum[:])
 	return fmt.Sprintf(partSourceFormat, nameHash, source.Version, contentHash, isRange)
 }

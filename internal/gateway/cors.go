@@ -71,16 +71,7 @@ func (c *call) putCORS() error {
 func (c *call) deleteCORS() error { return c.setCORSRules(nil, http.StatusNoContent) }
 
 func (c *call) setCORSRules(rules []client.CORSRule, status int) error {
-	if err := c.authorizeBucketChange(); err != nil {
-		return err
-	}
-	if err := c.Client.UpdateBucket(c.ctx, c.bucket, client.BucketUpdate{CORSRules: &rules}); err != nil {
-		return err
-	}
-	// The change has succeeded. The refresh only applies it to this gateway's next request.
-	_, _ = c.Router.Refresh(c.ctx)
-	c.writeHeader(status)
-	return nil
+	return c.updateBucket(client.BucketUpdate{CORSRules: &rules}, status)
 }
 
 // answerPreflight serves the only request without a signature, from the cached cluster map.

@@ -1,16 +1,21 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/xml"
 	"net/http"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
+
+const bypassRetentionHeader = "X-Amz-Bypass-Governance-Retention"
 
 // deleteConcurrency bounds the deletes that one DeleteObjects call has in flight.
 const deleteConcurrency = 64
@@ -30,17 +35,42 @@ func (c *call) deleteObject() error {
 	if err != nil {
 		return err
 	}
-	outcome, err := c.deleteKey(c.key, client.DeleteOptions{Identity: identity, Condition: condition})
+	outcome, err := c.deleteKey(c.key, c.versionID, client.DeleteOptions{Identity: identity, Condition: condition})
 	if err != nil {
 		return err
 	}
 	c.setVersionHeaders(outcome.Version, outcome.WriteID)
+	if outcome.IsDeleteMarker {
+		c.setHeader(deleteMarkerHeader, "true")
+	}
+	if outcome.IsDeleteMarker || (c.versionID != 0) {
+		c.setHeader(versionIDHeader, cmp.Or(c.versionID, outcome.VersionID).String())
+	}
 	c.writeHeader(http.StatusNoContent)
 	return nil
 }
 
-func (c *call) deleteKey(key string, options client.DeleteOptions) (client.Outcome, error) {
-	outcome, err := c.Client.Delete(c.ctx, c.bucket, key, options)
+// needsDeleteVersion allows for shards before Revision2, which refuse DeleteVersion and hold only null versions.
+func (c *call) needsDeleteVersion(versionID client.VersionID) bool {
+	if versionID == client.NullVersionID {
+		return c.Router.View().Settings().Revision >= protocol.Revision2
+	}
+	return versionID != 0
+}
+
+// deleteKey deletes permanently unless versionID is 0.
+func (c *call) deleteKey(
+	key string, versionID client.VersionID, options client.DeleteOptions,
+) (outcome client.Outcome, err error) {
+	if !c.needsDeleteVersion(versionID) {
+		outcome, err = c.Client.Delete(c.ctx, c.bucket, key, options)
+	} else {
+		outcome, err = c.Client.DeleteVersion(c.ctx, c.bucket, key, versionID, client.DeleteVersionOptions{
+			Identity: options.Identity, Condition: options.Condition,
+			// The shard's leader ignores this unless the caller is an administrator.
+			BypassesRetention: strings.EqualFold(c.request.Header.Get(bypassRetentionHeader), "true"),
+		})
+	}
 	if err != nil {
 		return c.settleWrite(key, options.Identity, err)
 	}
@@ -54,10 +84,10 @@ type deleteRequest struct {
 }
 
 type deleteTarget struct {
-	Key         string
-	VersionID   string `xml:"VersionId"`
-	ETag        *string
-	Unsupported []anyElement `xml:",any"`
+	Key       string
+	VersionID string `xml:"VersionId"`
+	ETag      *string
+	unsupportedElements
 }
 
 type deleteResult struct {
@@ -68,10 +98,12 @@ type deleteResult struct {
 }
 
 type deleteEntry struct {
-	Key       exactText
-	VersionID string `xml:"VersionId,omitempty"`
-	Code      string `xml:",omitempty"`
-	Message   string `xml:",omitempty"`
+	Key                   exactText
+	VersionID             string           `xml:"VersionId,omitempty"`
+	DeleteMarker          bool             `xml:",omitempty"`
+	DeleteMarkerVersionID client.VersionID `xml:"DeleteMarkerVersionId,omitempty"`
+	Code                  string           `xml:",omitempty"`
+	Message               string           `xml:",omitempty"`
 }
 
 func (c *call) deleteObjects() error {
@@ -86,15 +118,13 @@ func (c *call) deleteObjects() error {
 	if err != nil {
 		return err
 	}
-	failures, err := c.deleteTargets(request.Objects, identity)
+	entries, err := c.deleteTargets(request.Objects, identity)
 	if err != nil {
 		return err
 	}
 	var result deleteResult
-	for index, target := range request.Objects {
-		entry := deleteEntry{Key: exactText(target.Key), VersionID: target.VersionID}
-		if failure := failures[index]; failure != nil {
-			entry.Code, entry.Message = failure.Code.Name, failure.Message
+	for _, entry := range entries {
+		if entry.Code != "" {
 			result.Errors = append(result.Errors, entry)
 		} else if !request.Quiet {
 			result.Deleted = append(result.Deleted, entry)
@@ -103,53 +133,55 @@ func (c *call) deleteObjects() error {
 	return c.writeXML(result)
 }
 
-// deleteTargets returns the refusal of each target, or nil if it was deleted. A failure that does not concern
+// deleteTargets returns the result of each target, with a Code if it was refused. A failure that does not concern
 // one target fails the whole call: SDKs retry only that, and many programs ignore per-key errors.
-func (c *call) deleteTargets(targets []deleteTarget, identity client.Identity) ([]*apierror.Error, error) {
+func (c *call) deleteTargets(targets []deleteTarget, identity client.Identity) ([]deleteEntry, error) {
 	// A failure starts no further delete, but cancels none: an unsettled delete could commit after the call's retry.
 	group, groupCtx := errgroup.WithContext(c.ctx)
 	group.SetLimit(deleteConcurrency)
-	failures := make([]*apierror.Error, len(targets))
+	entries := make([]deleteEntry, len(targets))
 	for index, target := range targets {
 		group.Go(func() error {
 			if groupCtx.Err() != nil {
 				return groupCtx.Err()
 			}
-			err := c.deleteTarget(target, identity)
+			entry := &entries[index]
+			*entry = deleteEntry{Key: exactText(target.Key), VersionID: target.VersionID}
+			outcome, err := c.deleteTarget(target, identity)
+			if outcome.IsDeleteMarker {
+				entry.DeleteMarker = true
+				entry.DeleteMarkerVersionID = outcome.VersionID
+			}
 			if err == nil {
 				return nil
 			}
-			failures[index] = convertError(err)
-			if slices.Contains(perKeyErrorCodes, failures[index].Code) {
+			failure := convertError(err)
+			entry.Code = failure.Code.Name
+			entry.Message = failure.Message
+			if slices.Contains(perKeyErrorCodes, failure.Code) {
 				return nil
 			}
 			return err
 		})
 	}
-	return failures, group.Wait()
+	return entries, group.Wait()
 }
 
-func (c *call) deleteTarget(target deleteTarget, identity client.Identity) (err error) {
-	if len(target.Unsupported) > 0 {
-		return apierror.NotImplemented.Errorf("the element %.64q is not supported", target.Unsupported[0].XMLName.Local)
-	}
-	if target.VersionID != "" {
-		if err := validateVersionID(target.VersionID); err != nil {
-			return err
-		}
+func (c *call) deleteTarget(target deleteTarget, identity client.Identity) (client.Outcome, error) {
+	versionID, versionErr := parseVersionID(target.VersionID)
+	if c.needsDeleteVersion(versionID) && (identity.IdempotencyKey != "") {
+		// One request may name several versions of a key, and each is a separate write.
+		identity.IdempotencyKey += "\n" + versionID.String()
 	}
 	options := client.DeleteOptions{Identity: identity}
+	var etagErr error
 	if target.ETag != nil {
-		if options.IfETag, options.IfExists, err = parseWriteETag(*target.ETag); err != nil {
-			return err
-		}
+		options.IfETag, options.IfExists, etagErr = parseWriteETag(*target.ETag)
 	}
-	if err := c.checkRevocation(); err != nil {
-		return err
+	err := cmp.Or(target.refuseUnsupported(), versionErr, etagErr, c.checkRevocation(),
+		c.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(target.Key)))
+	if err != nil {
+		return client.Outcome{}, err
 	}
-	if err := c.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(target.Key)); err != nil {
-		return err
-	}
-	_, err = c.deleteKey(target.Key, options)
-	return err
+	return c.deleteKey(target.Key, versionID, options)
 }

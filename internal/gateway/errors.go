@@ -83,6 +83,13 @@ func (c *call) reportError(err error) {
 	if writeID := findWriteID(err); !writeID.IsZero() {
 		c.setHeader(writeIDHeader, writeID.String())
 	}
+	if marker, isMarker := errors.AsType[deleteMarkerError](err); isMarker {
+		c.setHeader(deleteMarkerHeader, "true")
+		c.setHeader(versionIDHeader, marker.versionID.String())
+	}
+	if apiError.Code == apierror.MethodNotAllowed {
+		c.setHeader("Allow", http.MethodDelete)
+	}
 	response := errorResponse{Code: c.getCodeName(apiError.Code), Message: apiError.Message, RequestID: c.id}
 	if size, hasSize := strings.CutPrefix(header.Get("Content-Range"), "bytes */"); hasSize {
 		response.RangeRequested = c.request.Header.Get("Range")

@@ -23,7 +23,6 @@ type fixedSetting struct {
 var fixedSettings = []fixedSetting{
 	// S3 reports DefaultRegion as no constraint.
 	{name: "BucketLocation", subresource: "location", rootElement: "LocationConstraint"},
-	{name: "BucketVersioning", subresource: "versioning", rootElement: "VersioningConfiguration"},
 	{name: "BucketLogging", subresource: "logging", rootElement: "BucketLoggingStatus"},
 	{name: "BucketNotificationConfiguration", subresource: "notification", rootElement: "NotificationConfiguration"},
 	{name: "BucketAccelerateConfiguration", subresource: "accelerate", rootElement: "AccelerateConfiguration"},
@@ -95,7 +94,7 @@ func (c *call) requireResource() error {
 	if c.key == "" {
 		return c.requireBucket()
 	}
-	_, err := c.Client.Stat(c.ctx, c.bucket, c.key)
+	_, err := c.statVersion(c.ctx, false)
 	return err
 }
 

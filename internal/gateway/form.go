@@ -158,7 +158,7 @@ func (c *call) postObject() error {
 	}
 	c.setHeader("ETag", quoteETag(info.ETag))
 	c.setChecksumHeaders(findChecksum(info.SystemMetadata), fullObjectType)
-	c.setVersionHeaders(info.Version, info.WriteID)
+	c.setCommitHeaders(&info)
 	return c.writeFormResult(quoteETag(info.ETag))
 }
 

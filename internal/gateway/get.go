@@ -23,8 +23,7 @@ type selection struct {
 }
 
 func (c *call) headObject() error {
-	options := client.StatOptions{IncludeParts: c.query.Has("partNumber")}
-	info, err := c.Client.StatWithOptions(c.newOpenContext(), c.bucket, c.key, options)
+	info, err := c.statVersion(c.newOpenContext(), c.query.Has("partNumber"))
 	if err != nil {
 		return err
 	}
@@ -45,7 +44,7 @@ func (c *call) getObject() error {
 	initialHeader := maps.Clone(c.response.Header())
 	initialReservationCount := len(c.reservations)
 	for restartCount := 0; ; restartCount++ {
-		err := c.sendCurrentVersion(requested, step)
+		err := c.sendVersion(requested, step)
 		canRestart := errors.Is(err, client.ErrReadLeaseExpired) && (c.status == 0) && !c.isVersionPinned()
 		if !canRestart || (restartCount == maxGetRestarts) {
 			return err
@@ -70,9 +69,9 @@ func (c *call) isVersionPinned() bool {
 	return (header["If-Match"] != nil) || (header["If-Unmodified-Since"] != nil) || (header["If-Range"] != nil)
 }
 
-func (c *call) sendCurrentVersion(requested *client.Range, step protocol.ReadStep) error {
-	options := client.GetOptions{Range: requested, IncludeParts: c.query.Has("partNumber")}
-	ctx := c.newReadContext(step)
+func (c *call) sendVersion(requested *client.Range, step protocol.ReadStep) error {
+	options := client.GetOptions{VersionID: c.versionID, Range: requested, IncludeParts: c.query.Has("partNumber")}
+	ctx := c.newReadContext(c.versionID, step)
 	reader, err := c.Client.Get(ctx, c.bucket, c.key, options)
 	if errors.Is(err, client.ErrInvalidRange) {
 		// Conditions take precedence over the range, and they need the object's attributes.
@@ -80,10 +79,11 @@ func (c *call) sendCurrentVersion(requested *client.Range, step protocol.ReadSte
 		reader, err = c.Client.Get(ctx, c.bucket, c.key, options)
 	}
 	if err != nil {
-		return err
+		return c.explainAbsence(err)
 	}
 	defer reader.Close()
 	info := reader.Info()
+	c.setReadVersionID(versionIDHeader, &info)
 	selected, err := c.prepareRead(&info, requested)
 	if err != nil {
 		return err

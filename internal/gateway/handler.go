@@ -100,6 +100,8 @@ type call struct {
 	bucket, key string
 	query       url.Values
 	operation   *operation
+	// versionID is 0 unless the query selects a version.
+	versionID client.VersionID
 
 	authorization *sigv4.Authorization
 	chunkSigner   sigv4.ChunkSigner
@@ -225,6 +227,11 @@ func (c *call) runOperation() error {
 	if err := c.authorizeOperation(); err != nil {
 		return err
 	}
+	versionID, err := parseVersionID(c.query.Get("versionId"))
+	if err != nil {
+		return err
+	}
+	c.versionID = versionID
 	return c.operation.handle(c)
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/xml"
 	"strconv"
@@ -60,8 +61,6 @@ type commonPrefix struct{ Prefix exactText }
 
 type objectEntry struct {
 	Key          exactText
-	VersionID    string `xml:"VersionId,omitempty"`
-	IsLatest     bool   `xml:",omitempty"`
 	LastModified string
 	ETag         string
 	Size         int64
@@ -69,19 +68,28 @@ type objectEntry struct {
 	Owner        *owner
 }
 
+// parseListing returns the options of the page after startAfter, and a response without entries.
+func (c *call) parseListing(startAfter string) (client.ListOptions, listing, error) {
+	encoding, encodingErr := c.parseKeyEncoding()
+	limit, limitErr := parseCount("max-keys", c.query.Get("max-keys"), client.MaxPageSize, client.MaxPageSize)
+	options := client.ListOptions{
+		Prefix: c.query.Get("prefix"), Delimiter: c.query.Get("delimiter"), StartAfter: startAfter, Limit: limit,
+	}
+	result := listing{
+		Name: c.bucket, Prefix: encoding.encode(options.Prefix), Delimiter: encoding.encode(options.Delimiter),
+		MaxKeys: limit, EncodingType: encoding,
+	}
+	return options, result, cmp.Or(encodingErr, limitErr)
+}
+
 // listPage returns the page after startAfter. objectOwner may be nil.
 func (c *call) listPage(startAfter string, objectOwner *owner) (listing, error) {
-	encoding, err := c.parseKeyEncoding()
+	options, result, err := c.parseListing(startAfter)
 	if err != nil {
 		return listing{}, err
 	}
-	limit, err := parseCount("max-keys", c.query.Get("max-keys"), client.MaxPageSize, client.MaxPageSize)
-	if err != nil {
-		return listing{}, err
-	}
-	options := client.ListOptions{Prefix: c.query.Get("prefix"), Delimiter: c.query.Get("delimiter"), StartAfter: startAfter, Limit: limit}
-	result := listing{Name: c.bucket, Prefix: encoding.encode(options.Prefix), Delimiter: encoding.encode(options.Delimiter), MaxKeys: limit, EncodingType: encoding}
-	if limit == 0 {
+	encoding := result.EncodingType
+	if options.Limit == 0 {
 		return result, c.requireBucket()
 	}
 	page, err := c.Client.ListPage(c.newListContext(), c.bucket, options)
@@ -148,33 +156,5 @@ func (c *call) listObjectsV2() error {
 	}{
 		listing: page, KeyCount: len(page.objects) + len(page.CommonPrefixes), StartAfter: page.EncodingType.encode(c.query.Get("start-after")),
 		ContinuationToken: tokens, NextContinuationToken: base64.RawURLEncoding.EncodeToString([]byte(page.nextKey)), Contents: page.objects,
-	})
-}
-
-// listObjectVersions lists each current object as its key's only version.
-func (c *call) listObjectVersions() error {
-	marker := c.query.Get("key-marker")
-	page, err := c.listPage(marker, clusterOwner)
-	if err != nil {
-		return err
-	}
-	for index := range page.objects {
-		page.objects[index].VersionID, page.objects[index].IsLatest = nullVersionID, true
-	}
-	nextVersionID := ""
-	if page.IsTruncated {
-		nextVersionID = nullVersionID
-	}
-	return c.writeXML(struct {
-		XMLName xml.Name `xml:"ListVersionsResult"`
-		listing
-		KeyMarker           exactText
-		VersionIDMarker     string        `xml:"VersionIdMarker"`
-		NextKeyMarker       exactText     `xml:",omitempty"`
-		NextVersionIDMarker string        `xml:"NextVersionIdMarker,omitempty"`
-		Versions            []objectEntry `xml:"Version"`
-	}{
-		listing: page, KeyMarker: page.EncodingType.encode(marker), VersionIDMarker: c.query.Get("version-id-marker"),
-		NextKeyMarker: page.EncodingType.encode(page.nextKey), NextVersionIDMarker: nextVersionID, Versions: page.objects,
 	})
 }

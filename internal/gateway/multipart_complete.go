@@ -76,7 +76,7 @@ func (c *call) completeUpload() error {
 	if err != nil {
 		return convertAbsentKey(err, request.condition)
 	}
-	c.setVersionHeaders(info.Version, info.WriteID)
+	c.setCommitHeaders(&info)
 	return c.writeXML(struct {
 		XMLName xml.Name `xml:"CompleteMultipartUploadResult"`
 		namespace

@@ -30,8 +30,7 @@ type objectParts struct {
 
 func (c *call) getObjectAttributes() error {
 	names := strings.Join(c.request.Header.Values("X-Amz-Object-Attributes"), ",")
-	options := client.StatOptions{IncludeParts: strings.Contains(names, "ObjectParts")}
-	info, err := c.Client.StatWithOptions(c.newOpenContext(), c.bucket, c.key, options)
+	info, err := c.statVersion(c.newOpenContext(), strings.Contains(names, "ObjectParts"))
 	if err != nil {
 		return err
 	}

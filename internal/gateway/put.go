@@ -35,7 +35,7 @@ func (c *call) putObject() error {
 	}
 	c.setHeader("ETag", quoteETag(info.ETag))
 	c.setChecksumHeaders(findChecksum(info.SystemMetadata), fullObjectType)
-	c.setVersionHeaders(info.Version, info.WriteID)
+	c.setCommitHeaders(&info)
 	c.writeHeader(http.StatusOK)
 	return nil
 }

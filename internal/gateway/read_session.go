@@ -16,15 +16,22 @@ import (
 // minChunkBytes separates the ranges of a transfer manager from a program's own read of a file's header.
 const minChunkBytes = 256 << 10
 
-// newReadContext returns the context for a lookup with the given step.
-func (c *call) newReadContext(step protocol.ReadStep) context.Context {
+// newReadContext returns the context for a lookup of versionID with the given step.
+func (c *call) newReadContext(versionID client.VersionID, step protocol.ReadStep) context.Context {
+	if hasFixedContent(versionID) {
+		return c.ctx
+	}
 	readerID := c.computeReaderID(identifyTool(c.request.UserAgent()).name)
+	if versionID == client.NullVersionID {
+		// The null version need not be current, so opening it must not reopen the current one.
+		readerID = xxh3.HashStringSeed(versionID.String(), readerID) | 1
+	}
 	return readsession.WithAccess(c.ctx, readsession.Access{ReaderID: readerID, Step: step})
 }
 
-// newOpenContext returns the context for a request that shows the client the current version's attributes.
+// newOpenContext returns the context for a request that shows the client a version's attributes.
 func (c *call) newOpenContext() context.Context {
-	return c.newReadContext(protocol.ReadStep_READ_STEP_OPEN)
+	return c.newReadContext(c.versionID, protocol.ReadStep_READ_STEP_OPEN)
 }
 
 // newListContext returns the context for a listing.

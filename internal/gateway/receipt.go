@@ -119,6 +119,7 @@ func (c *call) findResultWithoutReceipt(
 func newCommittedInfo(outcome client.Outcome, etag string, systemMetadata map[string]string) client.ObjectInfo {
 	return client.ObjectInfo{
 		Version:        outcome.Version,
+		VersionID:      outcome.VersionID,
 		WriteID:        outcome.WriteID,
 		ModifiedAt:     outcome.ModifiedAt,
 		ETag:           etag,

@@ -18,9 +18,9 @@ func TestUnsupportedFeaturesAreNotImplemented(t *testing.T) {
 		version := f.put("/runs/key?x-id=PutObject", []byte("content"), "X-Amz-Acl: private", "X-Amz-Storage-Class: STANDARD").getVersion()
 		for _, line := range []string{
 			"PUT /runs/key?retention", "PUT /runs/key?legal-hold", "PUT /runs/key?acl", "PUT /runs/key?partNumber=1", "PUT /runs/key?renameObject",
-			"DELETE /runs/key?unknown", "DELETE /runs/key?versionId=3", "GET /runs/key?versionId=3", "GET /runs/key?torrent",
+			"DELETE /runs/key?unknown", "PUT /runs/key?versionId=3", "GET /runs/key?torrent",
 			"POST /runs/key?restore", "POST /runs/key?select&select-type=2", "PATCH /runs/key", "POST /runs",
-			"PUT /runs?versioning", "PUT /runs?lifecycle", "PUT /runs?encryption", "PUT /runs?policy", "PUT /runs?tagging", "PUT /runs?object-lock",
+			"PUT /runs?lifecycle", "PUT /runs?encryption", "PUT /runs?policy", "PUT /runs?tagging", "PUT /runs?object-lock",
 			"DELETE /runs?inventory&id=1", "GET /runs?inventory", "PUT /runs/key?unknown=1",
 			"PUT /runs/key?x-amz-server-side-encryption=AES256", "PUT /runs/key?x-cpstore-if-version=1",
 		} {

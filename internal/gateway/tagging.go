@@ -26,7 +26,7 @@ type taggingDocument struct {
 }
 
 func (c *call) getObjectTagging() error {
-	info, err := c.Client.Stat(c.ctx, c.bucket, c.key)
+	info, err := c.statVersion(c.ctx, false)
 	if err != nil {
 		return err
 	}
@@ -55,8 +55,17 @@ func (c *call) putObjectTagging() error {
 func (c *call) deleteObjectTagging() error { return c.setTags(nil, http.StatusNoContent) }
 
 func (c *call) setTags(tags map[string]string, status int) error {
-	if err := c.Client.SetTags(c.ctx, c.bucket, c.key, tags); err != nil {
-		return err
+	versionID := c.versionID
+	if c.isVersioned(c.bucket) {
+		// The response names the version that receives the tags.
+		info, err := c.statVersion(c.ctx, false)
+		if err != nil {
+			return err
+		}
+		versionID = info.VersionID
+	}
+	if err := c.Client.SetVersionTags(c.ctx, c.bucket, c.key, versionID, tags); err != nil {
+		return c.explainAbsence(err)
 	}
 	c.writeHeader(status)
 	return nil

@@ -285,12 +285,12 @@ func TestDeleteObjectsReportsEachKey(t *testing.T) {
 			f.put("/runs/"+key, nil)
 		}
 		document := []byte(`<Delete><Object><Key>a</Key><VersionId>null</VersionId></Object><Object><Key>absent</Key></Object>
-			<Object><Key>b</Key><ETag>abc</ETag></Object><Object><Key>c</Key><VersionId>7</VersionId></Object>
+			<Object><Key>b</Key><ETag>abc</ETag></Object><Object><Key>c</Key><VersionId>x</VersionId></Object>
 			<Object><Key>d</Key><Size>5</Size></Object><Object><Key></Key></Object></Delete>`)
 		f.send("POST /runs?delete", document, "X-Amz-Checksum-Crc32: AAAAAA==").requireError(http.StatusBadRequest, "BadDigest")
 		f.requireContent("/runs/a", nil)
 		response := f.send("POST /runs?delete", document).requireOK()
-		require.Equal(f, []string{"PreconditionFailed", "NotImplemented", "NotImplemented", "InvalidArgument"}, response.findElements("Code"))
+		require.Equal(f, []string{"PreconditionFailed", "InvalidArgument", "NotImplemented", "InvalidArgument"}, response.findElements("Code"))
 		require.Len(f, response.findElements("Deleted"), 2)
 		require.Equal(f, []string{"b", "c", "d"}, f.send("GET /runs", nil).findElements("Key"))
 		f.send("POST /unknown?delete", document).requireError(http.StatusNotFound, "NoSuchBucket")

@@ -15,7 +15,6 @@ import (
 
 const (
 	storageClass   = "STANDARD"
-	nullVersionID  = "null"
 	xmlContentType = "application/xml"
 )
 
@@ -130,6 +129,18 @@ func decodeXML(encoded []byte, document any) error {
 	}
 	if err := xml.Unmarshal(encoded, document); err != nil {
 		return apierror.MalformedXML.Errorf("the XML body is invalid: %.200s", err.Error())
+	}
+	return nil
+}
+
+// unsupportedElements is embedded in the elements of a request whose unknown children must not be ignored.
+type unsupportedElements struct {
+	Unsupported []anyElement `xml:",any"`
+}
+
+func (u unsupportedElements) refuseUnsupported() error {
+	if len(u.Unsupported) > 0 {
+		return apierror.NotImplemented.Errorf("the element %.64q is not supported", u.Unsupported[0].XMLName.Local)
 	}
 	return nil
 }

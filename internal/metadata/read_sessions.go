@@ -106,8 +106,9 @@ func (r *readSessions) isGuarded(bucketID protocol.BucketID) bool {
 // checkLookup records a lookup that found object, or refuses it.
 func (r *readSessions) checkLookup(request *protocol.LookupRequest, object *protocol.Object) error {
 	rule, isKnown := rulesByStep[request.ReadStep]
-	// A read of a named version cannot mix versions.
-	if !isKnown || (request.VersionId != 0) || !r.isGuarded(request.BucketId) {
+	// Of the named versions, only the null version can be overwritten.
+	hasFixedContent := (request.VersionId != 0) && (request.VersionId != protocol.NullVersionID)
+	if !isKnown || hasFixedContent || !r.isGuarded(request.BucketId) {
 		return nil
 	}
 	session := r.newSession(request.ReaderId, objectName{request.BucketId, request.Key}, object)

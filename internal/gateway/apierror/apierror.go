@@ -30,6 +30,7 @@ var (
 	InvalidAccessKeyID                = Code{"InvalidAccessKeyId", http.StatusForbidden}
 	InvalidArgument                   = Code{"InvalidArgument", http.StatusBadRequest}
 	InvalidBucketName                 = Code{"InvalidBucketName", http.StatusBadRequest}
+	InvalidBucketState                = Code{"InvalidBucketState", http.StatusConflict}
 	InvalidDigest                     = Code{"InvalidDigest", http.StatusBadRequest}
 	InvalidPart                       = Code{"InvalidPart", http.StatusBadRequest}
 	InvalidPartOrder                  = Code{"InvalidPartOrder", http.StatusBadRequest}
@@ -43,11 +44,13 @@ var (
 	MalformedXML                      = Code{"MalformedXML", http.StatusBadRequest}
 	MaxMessageLengthExceeded          = Code{"MaxMessageLengthExceeded", http.StatusBadRequest}
 	MetadataTooLarge                  = Code{"MetadataTooLarge", http.StatusBadRequest}
+	MethodNotAllowed                  = Code{"MethodNotAllowed", http.StatusMethodNotAllowed}
 	MissingContentLength              = Code{"MissingContentLength", http.StatusLengthRequired}
 	NoSuchBucket                      = Code{"NoSuchBucket", http.StatusNotFound}
 	NoSuchCORSConfiguration           = Code{"NoSuchCORSConfiguration", http.StatusNotFound}
 	NoSuchKey                         = Code{"NoSuchKey", http.StatusNotFound}
 	NoSuchUpload                      = Code{"NoSuchUpload", http.StatusNotFound}
+	NoSuchVersion                     = Code{"NoSuchVersion", http.StatusNotFound}
 	NotImplemented                    = Code{"NotImplemented", http.StatusNotImplemented}
 	PreconditionFailed                = Code{"PreconditionFailed", http.StatusPreconditionFailed}
 	RequestTimeTooSkewed              = Code{"RequestTimeTooSkewed", http.StatusForbidden}

@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"math"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+)
+
+type versionListing struct {
+	XMLName xml.Name `xml:"ListVersionsResult"`
+	listing
+	KeyMarker           exactText
+	VersionIDMarker     string           `xml:"VersionIdMarker"`
+	NextKeyMarker       exactText        `xml:",omitempty"`
+	NextVersionIDMarker client.VersionID `xml:"NextVersionIdMarker,omitempty"`
+	// Entries keeps versions and delete markers in one sequence, from which mc derives their order.
+	Entries []versionEntry
+}
+
+// versionEntry is a Version or a DeleteMarker element.
+type versionEntry struct {
+	XMLName   xml.Name
+	Key       exactText
+	VersionID client.VersionID `xml:"VersionId"`
+	IsLatest  bool
+	// LastModified has milliseconds, because rclone names versions by it and mc sorts by it.
+	LastModified string
+	ETag         string `xml:",omitempty"`
+	Size         *int64
+	StorageClass string `xml:",omitempty"`
+	Owner        *owner
+}
+
+func newVersionEntry(entry *client.VersionEntry, encoding keyEncoding) versionEntry {
+	element := versionEntry{
+		XMLName: xml.Name{Local: "DeleteMarker"}, Key: encoding.encode(entry.Key), VersionID: entry.VersionID,
+		IsLatest: entry.IsLatest, LastModified: formatTimestamp(entry.ModifiedAt), Owner: clusterOwner,
+	}
+	if !entry.IsDeleteMarker {
+		element.XMLName.Local = "Version"
+		element.ETag = quoteETag(entry.ETag)
+		element.Size = &entry.Size
+		element.StorageClass = storageClass
+	}
+	return element
+}
+
+func (c *call) listObjectVersions() error {
+	keyMarker := c.query.Get("key-marker")
+	options, common, err := c.parseListing(keyMarker)
+	if err != nil {
+		return err
+	}
+	encoding := common.EncodingType
+	result := versionListing{
+		listing: common, KeyMarker: encoding.encode(keyMarker), VersionIDMarker: c.query.Get("version-id-marker"),
+	}
+	page, err := c.fetchVersionPage(options, result.VersionIDMarker)
+	if err != nil {
+		return err
+	}
+	for index := range page.Entries {
+		entry := &page.Entries[index]
+		if entry.IsPrefix {
+			result.CommonPrefixes = append(result.CommonPrefixes, commonPrefix{encoding.encode(entry.Key)})
+		} else {
+			result.Entries = append(result.Entries, newVersionEntry(entry, encoding))
+		}
+	}
+	result.IsTruncated = page.IsTruncated
+	if page.IsTruncated && (len(page.Entries) > 0) {
+		last := page.Entries[len(page.Entries)-1]
+		result.NextKeyMarker = encoding.encode(last.Key)
+		if !last.IsPrefix {
+			// Unlike a version ID, a sequence still marks a position after its entry has been deleted.
+			result.NextVersionIDMarker = cmp.Or(client.VersionID(last.Sequence), client.NullVersionID)
+		}
+	}
+	return c.writeXML(result)
+}
+
+func (c *call) fetchVersionPage(options client.ListOptions, markerText string) (client.VersionPage, error) {
+	marker, err := parseVersionID(markerText)
+	if err != nil {
+		return client.VersionPage{}, err
+	}
+	if (marker != 0) && (options.StartAfter == "") {
+		return client.VersionPage{}, apierror.InvalidArgument.Errorf("version-id-marker requires key-marker")
+	}
+	if options.Limit == 0 {
+		return client.VersionPage{}, c.requireBucket()
+	}
+	sequence, err := c.findMarkerSequence(options.StartAfter, marker)
+	if err != nil {
+		return client.VersionPage{}, err
+	}
+	versionOptions := client.ListVersionsOptions{ListOptions: options, StartAfterSequence: sequence}
+	return c.Client.ListVersionsPage(c.ctx, c.bucket, versionOptions)
+}
+
+// findMarkerSequence accepts a sequence from NextVersionIdMarker, and the version ID of an entry of key.
+// The two differ only for the null version and for an undeleted one.
+func (c *call) findMarkerSequence(key string, marker client.VersionID) (uint64, error) {
+	mayReadKey := c.authorize(c.bucket, clustermap.Read, clustermap.RequireKey(key)) == nil
+	if (marker == 0) || !mayReadKey {
+		return 0, nil
+	}
+	if marker != client.NullVersionID {
+		info, err := c.Client.StatWithOptions(c.ctx, c.bucket, key, client.StatOptions{VersionID: marker})
+		if errors.Is(err, client.ErrNotFound) || (info.Version == uint64(marker)) {
+			return uint64(marker), nil
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	for entry, err := range c.Client.ListKeyVersions(c.ctx, c.bucket, key, client.MaxPageSize) {
+		if (err != nil) || (entry.VersionID == marker) {
+			return entry.Sequence, err
+		}
+	}
+	// The position of a deleted entry is unknown. Starting at the key's newest entry omits nothing.
+	return math.MaxInt64, nil
+}

@@ -1,0 +1,146 @@
+package gateway
+
+import (
+	"context"
+	"encoding/xml"
+	"errors"
+	"net/http"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+)
+
+const (
+	versionIDHeader       = "X-Amz-Version-Id"
+	sourceVersionIDHeader = "X-Amz-Copy-Source-Version-Id"
+	deleteMarkerHeader    = "X-Amz-Delete-Marker"
+)
+
+var versioningByStatus = map[string]client.Versioning{
+	"Enabled":   client.VersioningEnabled,
+	"Suspended": client.VersioningSuspended,
+}
+
+type versioningDocument struct {
+	XMLName   xml.Name `xml:"VersioningConfiguration"`
+	Status    string   `xml:",omitempty"`
+	MFADelete string   `xml:"MfaDelete,omitempty"`
+	unsupportedElements
+}
+
+func (c *call) getVersioning() error {
+	info, err := c.getAuthorizedBucket()
+	if err != nil {
+		return err
+	}
+	var response struct {
+		versioningDocument
+		namespace
+	}
+	for status, versioning := range versioningByStatus {
+		if versioning == info.Versioning {
+			response.Status = status
+		}
+	}
+	return c.writeXML(response)
+}
+
+func (c *call) putVersioning() error {
+	var request versioningDocument
+	if err := c.readXML(&request, maxSmallXMLBytes); err != nil {
+		return err
+	}
+	if err := request.refuseUnsupported(); err != nil {
+		return err
+	}
+	if (request.MFADelete != "") && (request.MFADelete != "Disabled") {
+		return apierror.NotImplemented.Errorf("MfaDelete is not supported")
+	}
+	versioning, isKnown := versioningByStatus[request.Status]
+	if !isKnown {
+		return apierror.MalformedXML.Errorf("Status is %.32q, expected Enabled or Suspended", request.Status)
+	}
+	info, err := c.getAuthorizedBucket()
+	if err != nil {
+		return err
+	}
+	if (info.Retention > 0) && (versioning == client.VersioningSuspended) {
+		return apierror.InvalidBucketState.Errorf(
+			"the bucket retains versions for %s, so its versioning cannot be suspended", info.Retention)
+	}
+	return c.updateBucket(client.BucketUpdate{Versioning: &versioning}, http.StatusOK)
+}
+
+// parseVersionID returns 0, which selects the current version, for an empty text.
+func parseVersionID(text string) (client.VersionID, error) {
+	if text == "" {
+		return 0, nil
+	}
+	return client.ParseVersionID(text)
+}
+
+// hasFixedContent reports whether versionID always selects the same bytes. The null version can be overwritten.
+func hasFixedContent(versionID client.VersionID) bool {
+	return (versionID != 0) && (versionID != client.NullVersionID)
+}
+
+// isVersioned reports whether the bucket's versioning is enabled or suspended in the cached map.
+func (c *call) isVersioned(bucket string) bool {
+	return c.Router.View().BucketByName(bucket).GetRetentionPolicy().RetainsVersions()
+}
+
+// setReadVersionID names the version that a request has read. An unversioned bucket shows no version IDs.
+func (c *call) setReadVersionID(headerName string, info *client.ObjectInfo) {
+	if hasFixedContent(info.VersionID) || c.isVersioned(info.Bucket) {
+		c.setHeader(headerName, info.VersionID.String())
+	}
+}
+
+// setCommitHeaders describes the version that a request has written. Like Amazon S3, it omits the null version's ID.
+func (c *call) setCommitHeaders(info *client.ObjectInfo) {
+	c.setVersionHeaders(info.Version, info.WriteID)
+	if hasFixedContent(info.VersionID) {
+		c.setHeader(versionIDHeader, info.VersionID.String())
+	}
+}
+
+// statVersion describes the version that the request selects.
+func (c *call) statVersion(ctx context.Context, includesParts bool) (client.ObjectInfo, error) {
+	options := client.StatOptions{VersionID: c.versionID, IncludeParts: includesParts}
+	info, err := c.Client.StatWithOptions(ctx, c.bucket, c.key, options)
+	if err != nil {
+		return info, c.explainAbsence(err)
+	}
+	c.setReadVersionID(versionIDHeader, &info)
+	return info, nil
+}
+
+// deleteMarkerError is a failure whose response names a delete marker.
+type deleteMarkerError struct {
+	error
+	versionID client.VersionID
+}
+
+func (e deleteMarkerError) Unwrap() error { return e.error }
+
+// explainAbsence distinguishes an absent key, an absent version and a delete marker. It returns other errors unchanged.
+func (c *call) explainAbsence(err error) error {
+	switch {
+	case !errors.Is(err, client.ErrNotFound):
+		return err
+	case errors.Is(err, client.ErrDeleteMarker):
+		return deleteMarkerError{apierror.MethodNotAllowed.Errorf("%v", err), c.versionID}
+	case c.versionID != 0:
+		return apierror.NoSuchVersion.Errorf("%v", err)
+	case !c.isVersioned(c.bucket):
+		return err
+	}
+	// The key's absence is already established, so a failure of this query only omits the headers.
+	for latest, listErr := range c.Client.ListKeyVersions(c.ctx, c.bucket, c.key, 1) {
+		if (listErr == nil) && latest.IsDeleteMarker {
+			return deleteMarkerError{err, latest.VersionID}
+		}
+		break
+	}
+	return err
+}
