@@ -63,7 +63,7 @@ func (a *application) runRecover(ctx context.Context, flags recoverFlags) error 
 	}
 	nodeConfig, err := a.loadNodeConfig()
 	if err != nil {
-		return err
+		return fmt.Errorf("recover needs --config with a node's file, not a client's: %w", err)
 	}
 	options := recovery.Options{
 		Addresses:         slices.Concat(nodeConfig.MetadataAddresses, flags.nodeAddresses),

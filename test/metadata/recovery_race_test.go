@@ -44,7 +44,7 @@ func (f *fixture) recoverWithInterruptions(source *backup.Reader, afterInterrupt
 }
 
 func TestInterruptedRestoreIsRepeatable(t *testing.T) {
-	runSimulation(t, nil, func(_ *testing.T, f *fixture) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		backupDisk := filesystem.NewMemory()
 		f.putObjects()
 		f.updateBackup(backupDisk)
@@ -52,7 +52,17 @@ func TestInterruptedRestoreIsRepeatable(t *testing.T) {
 		f.putObjects()
 		source := f.updateBackup(backupDisk)
 		f.emptyNodes(f.listMetadataNodes()...)
-		f.recoverWithInterruptions(source, func() { time.Sleep(operatorDelay) })
+		f.recoverWithInterruptions(source, func() {
+			time.Sleep(time.Second)
+			// A run without the backup must not take a partly imported shard for a survivor.
+			options := f.newRecoveryOptions(nil)
+			options.AllowsEmptyShards = true
+			plan, err := recovery.PlanRecovery(t.Context(), options)
+			require.NoError(t, err)
+			for _, group := range plan.Groups {
+				require.NotEqual(t, recovery.SourceReplica, group.Source, group.FormatName())
+			}
+		})
 		f.requireContents()
 		f.waitForHealthyStatus()
 	})

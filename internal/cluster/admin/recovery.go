@@ -3,10 +3,14 @@ package admin
 import (
 	"context"
 	"fmt"
+	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
+
+const recountPollInterval = 250 * time.Millisecond
 
 // ConfirmRecovery lets the recovered shards delete every fragment that they do not reference, and returns their number.
 // Unless isForced is set, it fails while a stripe may lack a fragment, since one of those could replace it.
@@ -14,6 +18,17 @@ func ConfirmRecovery(ctx context.Context, router *routing.Router, isForced bool)
 	status, err := GetStatus(ctx, router)
 	if err != nil || status.UnconfirmedRecoveryShardCount == 0 {
 		return 0, err
+	}
+	// The leaders of a recovered cluster keep moving for a while, and each new one counts again.
+	for !isForced && (status.DegradedStripeCount == 0) && (status.UncountedShardCount > 0) {
+		refusal := status.newIncompleteRecoveryError()
+		err = async.Sleep(ctx, recountPollInterval)
+		if err == nil {
+			status, err = GetStatus(ctx, router)
+		}
+		if err != nil {
+			return 0, refusal
+		}
 	}
 	if !isForced && (status.DegradedStripeCount > 0 || status.UncountedShardCount > 0) {
 		return 0, status.newIncompleteRecoveryError()
