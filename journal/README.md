@@ -66,6 +66,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Replaced disks and corrected labels](disk-replacement.md)
 - [Refusing and cancelling drains](drain-cancellation.md)
 - [Losing a metadata majority](majority-loss.md)
+- [Online recovery, and the cost of five replicas](online-recovery.md)
 - [Running beside the previous release only](previous-release-only.md)
 
 ## The client

@@ -21,6 +21,8 @@ Maps therefore carry a genesis ID, and a foreign one is ignored.
 
 ## Rebuilding groups from survivors
 
+This section and the last two describe the offline command of v0.2.0, which [online recovery](online-recovery.md) replaced.
+
 | Option | Verdict |
 |---|---|
 | Force a one-voter configuration on each survivor, in place | With five replicas two survivors must agree on which one continues. The old replicas keep valid IDs. A crash leaves a half-changed store. |

@@ -78,7 +78,7 @@ func TestPrunedBucketKeepsItsOutcomesAcrossRecoveries(t *testing.T) {
 		options.Settings.DataFragments = 1
 		options.Settings.ParityFragments = 1
 	}
-	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+	runSimulation(t, configure, func(_ *testing.T, f *fixture) {
 		bucketID := f.refreshView().BucketByName(bucketName).Id
 		f.requireOutcomeAfterRecreation(func() {
 			f.pruneTombstone(bucketID)

@@ -102,7 +102,14 @@ func (c *coordinator) surveyNodes(ctx context.Context) (*survey, error) {
 		}()
 		var err error
 		for answer := range answers {
-			err = cmp.Or(err, s.addAnswer(answer, c.Backup != nil))
+			switch {
+			case answer.err == nil:
+				err = cmp.Or(err, s.addAnswer(answer, c.Backup != nil))
+			case errors.Is(answer.err, errOldRelease):
+				s.releaseError = answer.err
+			default:
+				s.lastFailure = answer.err
+			}
 		}
 		err = cmp.Or(ctx.Err(), err)
 		if err != nil {
@@ -162,13 +169,6 @@ func (c *coordinator) callNode(
 
 // addAnswer fails for a node of another genesis, unless a backup identifies the right one and the other is empty.
 func (s *survey) addAnswer(answer nodeAnswer, hasBackup bool) error {
-	if errors.Is(answer.err, errOldRelease) {
-		s.releaseError = answer.err
-	}
-	if answer.err != nil {
-		s.lastFailure = answer.err
-		return nil
-	}
 	name := answer.cached.NodeName
 	clusterMap := answer.cached.Map
 	isForeign := s.view.IsForeign(clusterMap)
