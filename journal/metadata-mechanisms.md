@@ -57,7 +57,7 @@ The 24 to 35 ms of the full fleet were not reproduced at this size.
 | Exchanges of replicas | Not measured: they need hundreds of moves, one pair at a time. They would halve the peers, and so recover at most a part of the 1.8 ms above, by changing memberships at peak load. Genesis now [chooses few peers](placement-by-load.md#few-peers-from-genesis) instead. |
 | Pacing of flushes and compactions | None. Double cluster: put p99 60–79 against 59–92 ms, ten slots each. Separate runs of `uniform-mixed`: 21,100–22,900 against 21,000–23,000 commits/s. In slots, the removal seemed to cost 18%, because it did the previous slots' deferred work. |
 | Flush of outgrown memtables | None, in the first seconds after a start: 34,500–35,500 against 33,600–36,500 commits/s. |
-| The cached only row of a delete queue | None: 1.96 against 1.99 cores at 47,500. |
+| The cached only row of a delete queue | None: 1.96 against 1.99 cores at 47,500. With more shards and disks, [a cache pays](ticks-and-deletes.md#queue-rows-in-memory). |
 
 The commits "Stop pacing Raft batches and spacing log writes", "Remove attested reads" and "Stop exchanging replicas under load" hold the code of the real trade-offs.
 

@@ -36,3 +36,22 @@ or less, as in most benchmarks, nothing changes.
 
 The first version gave each disk a fixed tick. That delayed an idle cluster's deletes, and a returning disk's, for no gain. Now the
 first deletes of a period leave at once. A busy disk's queue has several rows again, so it costs a scan per period. That CPU was not measured.
+
+### Queue rows in memory
+
+With 4 metadata servers, 256 shards and 30 disks under `peak`, scanning the queues took 9% of a metadata server's CPU at 23,750 ops/s, and
+11 to 13% at twice that. Over half of it was in the appliers, in front of commits. Nearly all was the first seek of each iterator through
+Pebble's levels, so the cost follows the pairs of shard and disk. A server had about 1,900 of those, as does each of 32 servers with 240 disks.
+A cache of a queue's only row had been [removed](metadata-mechanisms.md#removed) after runs with 112 pairs, which was a mistake.
+
+A queue now keeps all its rows in memory, within a quarter of `cache_size` for all shards. One that does not fit is scanned until it is empty.
+The cache changes no write of an entry, so replicas may differ in what they cache. The deleter sees only published rows, and a queued fragment is dead for good.
+
+| 240 disks, 23,750 ops/s; one profile of 8 s on each of two servers | Before | After |
+|---|---|---|
+| Dropping acknowledged rows, share of the CPU | 7.9%; 6.3% | under 0.5%; 1.1% |
+| Reading the queues and sending the requests | 6.0%; 7.5% | 1.7%; 2.8% |
+| Cores | 1.97; 1.77 | 1.81; 1.66 |
+
+The clients' p99 of these two runs of 12 s was worse afterwards: 297 and 195 ms for put and get, against 98 and 57. The added time was in transit,
+most of it to storage servers, and one metadata machine lost 0.8 cores to other tenants instead of 0.04. So the hosts are the likely cause, but the pair was not repeated.

@@ -35,7 +35,7 @@ import (
 const maxSegmentBytes = 4 << 20
 
 // ComputeMemoryLimit returns a size that a server's live memory stays below, whatever it stores. The caches take
-// up to 1.65 x cacheBytes. The constant covers the memtables, and the limits on requests, replies and Raft's queues.
+// up to 1.9 x cacheBytes. The constant covers the memtables, and the limits on requests, replies and Raft's queues.
 func ComputeMemoryLimit(cacheBytes int64) int64 { return 2*cacheBytes + 3<<30 }
 
 // Options configures a Server.

@@ -68,13 +68,15 @@ func (s *Server) newStateMachine(groupID protocol.GroupID, genesis *protocol.Clu
 		return machine
 	}
 	state := s.getShardState(groupID)
+	cacheBytes := int(cmp.Or(s.options.CacheBytes, multiraft.DefaultBlockCacheBytes))
 	// Even with the largest rows, the row caches together take half of the block cache's size.
-	cachedRowCount := int(cmp.Or(s.options.CacheBytes, multiraft.DefaultBlockCacheBytes) / 2 / shard.MaxCachedRowBytes)
+	cachedRowCount := cacheBytes / 2 / shard.MaxCachedRowBytes
 	recorder := &changeRecorder{state: state, changeLog: s.changeLog}
 	recorder.Shard = shard.New(groupID, shard.Options{
 		KeyPrefix: multiraft.KeyPrefix(groupID), OnKeysChanged: recorder.recordKeys, Tombstones: &s.tombstones,
-		CachedRowCount: cachedRowCount / s.getShardCount(genesis),
-		GetBucket:      func(bucketID protocol.BucketID) *protocol.Bucket { return s.options.Router.View().Bucket(bucketID) },
+		CachedRowCount:    cachedRowCount / s.getShardCount(genesis),
+		CachedDeleteBytes: cacheBytes / 4 / s.getShardCount(genesis),
+		GetBucket:         func(bucketID protocol.BucketID) *protocol.Bucket { return s.options.Router.View().Bucket(bucketID) },
 		OnApplied: func(index uint64, command *protocol.Command, result *protocol.CommandResult) {
 			s.logAppliedCommand(groupID, index, command, result.Outcome)
 		},

@@ -22,21 +22,25 @@ type DeleteQueue struct {
 func (s *Shard) loadDisks(r *reader) {
 	s.stats.FencedDisks, s.deleteQueues = map[protocol.DiskID]protocol.State{}, map[protocol.DiskID]DeleteQueue{}
 	s.hasDeleteQueuesChanged = true
+	s.deleteCache.clearRows()
 	for key, value := range r.scanPrefix(r.makeKey(tableFencedDisks)) {
 		s.stats.FencedDisks[protocol.DiskID(binary.BigEndian.Uint32(r.trimTable(key)))] = protocol.State(value[0])
 	}
 	for key, value := range r.scanPrefix(r.makeKey(tableDeletes)) {
-		s.countDeletes(protocol.DiskID(binary.BigEndian.Uint32(r.trimTable(key))), decodeSequence(key), value)
+		diskID := protocol.DiskID(binary.BigEndian.Uint32(r.trimTable(key)))
+		s.countDeletes(diskID, decodeSequence(key), slices.Clone(value))
 	}
 }
 
 func decodeSequence(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
+// countDeletes records the newest row of a queue. It retains fragmentIDs.
 func (s *Shard) countDeletes(diskID protocol.DiskID, sequence uint64, fragmentIDs []byte) {
 	queue, exists := s.deleteQueues[diskID]
 	if !exists {
 		queue.FirstSequence = sequence
 	}
+	s.deleteCache.addRow(diskID, deleteRow{sequence, fragmentIDs}, !exists)
 	queue.FragmentCount += uint64(len(fragmentIDs) / protocol.FragmentIDSize)
 	s.deleteQueues[diskID], s.hasDeleteQueuesChanged = queue, true
 }
@@ -76,15 +80,22 @@ func (t *transaction) dropDeletes(diskID protocol.DiskID, lastSequence uint64) {
 		return
 	}
 	t.hasDeleteQueuesChanged = true
-	for key, value := range t.scanRange(t.makeDeleteBounds(diskID, queue.FirstSequence)) {
-		if queue.FirstSequence = decodeSequence(key); queue.FirstSequence > lastSequence {
-			t.deleteQueues[diskID] = queue
-			return
+	rowCount := 0
+	for sequence, fragmentIDs := range t.scanDeleteRows(diskID, t.deleteCache.rows[diskID], queue.FirstSequence) {
+		queue.FirstSequence = sequence
+		if sequence > lastSequence {
+			break
 		}
-		queue.FragmentCount -= uint64(len(value) / protocol.FragmentIDSize)
-		t.deleteRow(key)
+		queue.FragmentCount -= uint64(len(fragmentIDs) / protocol.FragmentIDSize)
+		t.deleteRow(t.makeDeleteKey(diskID, sequence))
+		rowCount++
 	}
-	delete(t.deleteQueues, diskID)
+	t.deleteCache.removeRows(diskID, rowCount)
+	if queue.FirstSequence > lastSequence {
+		t.deleteQueues[diskID] = queue
+	} else {
+		delete(t.deleteQueues, diskID)
+	}
 }
 
 func (t *transaction) applyFenceDisks(fence *protocol.FenceDisks) {
@@ -134,12 +145,14 @@ func (s *Shard) ReadDeleteQueue(db *pebble.DB, diskID protocol.DiskID, afterSequ
 	if !exists {
 		return nil, lastSequence, nil
 	}
+	cachedRows := (*s.deleteCache.published.Load())[diskID]
 	fragmentIDs, err = runQuery(s, db, func(r *reader) (ids []byte, _ error) {
-		for key, value := range r.scanRange(r.makeDeleteBounds(diskID, max(queue.FirstSequence, afterSequence+1))) {
+		for sequence, value := range r.scanDeleteRows(diskID, cachedRows, max(queue.FirstSequence, afterSequence+1)) {
 			if len(ids) > 0 && len(ids)+len(value) > limit*protocol.FragmentIDSize {
 				break
 			}
-			ids, lastSequence = append(ids, value...), decodeSequence(key)
+			ids = append(ids, value...)
+			lastSequence = sequence
 		}
 		return ids, nil
 	})

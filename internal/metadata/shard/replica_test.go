@@ -59,6 +59,7 @@ type replica struct {
 	isWriteOnce        bool
 	idCount            uint64
 	cachedRowCount     int
+	cachedDeleteBytes  int
 	// revision and bucket stand for the leader's map. bucket is nil until a deletion begins.
 	revision uint32
 	bucket   *protocol.Bucket
@@ -87,6 +88,7 @@ func openDatabase(t testingT, memTableBytes uint64) *pebble.DB {
 // newIdleReplica returns a replica that has applied no tick.
 func newIdleReplica(t testingT) *replica {
 	r := &replica{t: t, db: openDatabase(t, 4<<20), nowUnixMs: testStartUnixMs, cachedRowCount: 16}
+	r.cachedDeleteBytes = 512
 	r.revision = protocol.LatestRevision
 	r.reload()
 	return r
@@ -103,7 +105,10 @@ func newReplicaAtRevision(t testingT, revision uint32) *replica {
 
 func (r *replica) reload() {
 	getBucket := func(protocol.BucketID) *protocol.Bucket { return r.bucket }
-	r.shard = New(0, Options{KeyPrefix: testPrefix, CachedRowCount: r.cachedRowCount, GetBucket: getBucket})
+	r.shard = New(0, Options{
+		KeyPrefix: testPrefix, GetBucket: getBucket,
+		CachedRowCount: r.cachedRowCount, CachedDeleteBytes: r.cachedDeleteBytes,
+	})
 	require.NoError(r.t, r.shard.Load(r.db))
 }
 

@@ -32,6 +32,8 @@ type Options struct {
 	KeyPrefix []byte
 	// CachedRowCount is the capacity of the cache of version and attempt rows. It affects no result.
 	CachedRowCount int
+	// CachedDeleteBytes bounds the rows of delete queues that are also kept in memory. It affects no result.
+	CachedDeleteBytes int
 	// OnKeysChanged, if set, is called from Publish. It must neither block nor retain the slice.
 	OnKeysChanged func([]ChangedKey)
 	// OnApplied, if set, is called from Apply for each valid command. It must neither block nor modify its arguments.
@@ -98,6 +100,7 @@ type Shard struct {
 	// stats shares its maps with published, so they are copied before a change.
 	stats                  Stats
 	deleteQueues           map[protocol.DiskID]DeleteQueue
+	deleteCache            deleteCache
 	hasDeleteQueuesChanged bool
 	recentAttempts         recentIDs
 	recentWrites           recentIDs
@@ -114,6 +117,7 @@ func New(groupID protocol.GroupID, options Options) *Shard {
 		onKeysChanged: options.OnKeysChanged, onApplied: options.OnApplied, getBucket: options.GetBucket,
 		tombstones: cmp.Or(options.Tombstones, &TombstoneRanges{}),
 	}
+	s.deleteCache.limitBytes = options.CachedDeleteBytes
 	s.published.Store(&Stats{})
 	s.rows.Store(newRowCache(0))
 	return s
@@ -145,6 +149,7 @@ func (s *Shard) Load(source pebble.Reader) error {
 // Publish makes the cached state visible to queries.
 func (s *Shard) Publish() {
 	if s.hasDeleteQueuesChanged {
+		s.deleteCache.publishRows()
 		s.stats.DeleteQueues, s.hasDeleteQueuesChanged = maps.Clone(s.deleteQueues), false
 	}
 	stats := s.stats
