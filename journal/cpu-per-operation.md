@@ -118,3 +118,38 @@ Without the `GOGC` controller it was 26.1 and 20.9, and without the selection of
 | Selection of Cubic | Kept for [large gets](large-transfers.md). Small operations gain nothing measurable. |
 | Flush modes | Kept: the yield is three lines, and gains 0 to 4%. |
 | Short handshake, `sendfile` | Kept on their [earlier](short-handshake.md) [figures](large-transfers.md). |
+
+## A count of the work
+
+`perf stat` for 2 s of `peak` at 7,900 ops/s from 128 clients, on a loaded machine. Per operation:
+
+| | Clients | Metadata | Storage |
+|---|---|---|---|
+| System calls | 8.8 | 6.0 | 11.1 |
+| `sendmsg` | 3.6 | 1.7 | 2.4 |
+| `recvfrom` | 3.2 | 1.6 | 2.3 |
+| `epoll_pwait` | 1.1 | 1.0 | 1.5 |
+| `futex` and `nanosleep` | 0.6 | 0.9 | 1.2 |
+| Context switches | 0.7 | 0.8 | 1.3 |
+
+The protocol needs 3.5 requests, so hedges and pings add at most 0.1. Raft and reclamation add 0.6 messages. Each message costs one send and
+at most one receive, and there are fewer context switches than messages. Separate clients have nothing to batch. Allocation was 7.6% of the samples,
+and no call site had over 0.25%. Maps had 5.3%, contexts 2.0%, stack growth 1.4%, clocks 1.2% and timers 1.1%.
+
+The remaining ideas ran on each of 12 idle machines of 6 cores, in random order: `peak --processes 8 --keys 3000` on tmpfs, 10 s after 7 s of warm-up.
+The figures are quartiles of the CPU per operation, relative to the unchanged build and corrected for each machine's speed.
+
+| Variant | Lower; median; upper |
+|---|---|
+| Unchanged | 0.98; 1.00; 1.03 |
+| v0.2.0 | 0.94; 0.96; 1.01 |
+| Servers fixed at 4 processors | 0.93; 0.97; 0.99 |
+| Small reads take the data fragments while their servers are healthy, so they rank and decode nothing | 0.96; 0.99; 1.00 |
+| Confirmation rounds at least 1 ms apart | 0.98; 0.99; 1.01 |
+| Polled sockets removed from the runtime's poller | 0.95; 1.00; 1.04 |
+| 64 MiB of heap ballast in the servers | 0.98; 1.00; 1.02 |
+| The liveness timer keeps running between calls | 0.98; 1.01; 1.04 |
+| All six | 0.93; 0.99; 1.03 |
+
+None was kept. The first would cap a real server, and the second gives up the choice of the fastest servers. The target needs fewer requests per operation,
+which the required design does not allow at this storage cost. The one large avoidable item appears only with many shards and disks: [the delete queues](ticks-and-deletes.md#queue-rows-in-memory).

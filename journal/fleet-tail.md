@@ -55,3 +55,29 @@ The get p99 of single seconds ranged from 111 ms to 3.4 s, and was lower in the 
 The run with failures on the quarter fleet gives the best lead. It stalled twice for about 2 s with no fault in progress. Every metadata server
 writes a burst to its disk about every 23 s, which fits the forced flush after `flushDelay`, and both stalls overlapped one on a server that
 appeared to lead a hot shard. Most bursts cause no stall.
+
+## Where the time goes on 30 storage servers
+
+Measured for v0.3.0, with quorum rounds but before the cache of delete queues: 4 metadata servers and 375 clients with a key each. Each row is one run on the same machines,
+none of which was excluded for being slow. `peak` ran for 30 s after 25 s of warm-up, and the floor for 15 s.
+
+| `--clients 375` | Put p50; p99, ms | Get p50; p99, ms |
+|---|---|---|
+| `$fleet floor`, 23,750 ops/s | 15.2; 52 | 13.1; 41 |
+| `$fleet peak` | 29.2; 73 | 14.5; 44 |
+| `$fleet floor`, 47,500 ops/s | 29.8; 129 | 24.2; 98 |
+| `$fleet peak` | 70.7; 234 | 34.6; 118 |
+
+| Traces, ms | Median put at 23,750 | Slowest 1% | Median put at 47,500 | Slowest 1% |
+|---|---|---|---|---|
+| Fragments in transit, or unanswered until a hedge won | 6.8 | 27.3 | 19.4 | 100.9 |
+| The slowest fragment's queue, write and sync | 8.0 | 8.1 | 20.4 | 17.2 |
+| Commit in transit | 4.6 | 17.0 | 11.9 | 37.9 |
+| Commit in the leader | 8.7 | 36.1 | 17.4 | 144.0 |
+
+The put p50 is 1.9 times the floor's, against a target of 1.3. The floor has no disk, and the 14 ms between them are the slowest of five fragment syncs (8 ms),
+and what a commit takes beyond a Raft round trip (5 ms: the proposal window, the log sync and the apply). The disks are ext4 with a journal on loop devices, where
+the mean sync takes 1.4 to 3 ms. [Recycling](write-path.md#recycling-built-and-removed) did not shorten it.
+
+At 47,500 ops/s, one metadata server had 47% of the time of the slowest puts. It was not among the profiled ones. On the two that were, 4 of 6,000 log syncs
+exceeded 13 ms, and 273 of 5,800 apply batches, so the applier is the next thing to examine. It had a third of the CPU time.

@@ -107,3 +107,31 @@ On a fresh VM the old client wrote 10.0 GB in 30 s, and the new one 20 GB in 21.
 In simulation with 3 ms round trips, a 1 MiB window per connection and no bandwidth limit, 64 MiB take 48 to 57 ms to put and 44 to
 48 ms to get, and 256 MiB take 93 and 90 ms. So round trips allow one transfer 1.1 GiB/s at 64 MiB, and over 4 GiB/s for each further byte.
 The pipelining was left unchanged.
+
+## Puts on separate machines
+
+On 30 storage machines, `large` puts reached 69% of `netfloor`'s plain TCP. The trace of the median put had 917 of its 1,581 ms in a disk's queue.
+A committer needed 22 to 24 ms to copy a 4 MiB fragment into the page cache, and 6 to 7 to sync it. That copy was 56% of the server's CPU time.
+It is slow in a virtual machine whose host must fault the pages in, and it runs on one core for each disk.
+
+| 18 storage machines, one exploratory run of 8 s each; plain TCP had 54 | Puts/s | Write; sync of a fragment, ms |
+|---|---|---|
+| Through the page cache | 28 | 22; 5–7 |
+| The same 25 s later, with memory that had been used | 35 | 10–11; 6–7 |
+| Write-back starts after each MiB | 27 | 28; 5 |
+| Always direct I/O | 51 | 5; 4 |
+
+Direct I/O for every large write would send the first read of a new run to the disks, and is [slower](write-path.md#on-disk) where the device is the limit.
+So a commit uses it only if more large fragments are queued, and the last cached commit took longer to write than to sync. A commit that empties the queue is cached,
+and measures both times again. A hard disk never uses it.
+
+With that rule, 30 storage machines had **68 puts/s (4,360 MiB/s), and plain TCP had 68**. That is one run of 30 s after 12 s of warm-up, beside a floor of 15 s.
+The mean queue time of two sampled servers was 12 and 20 ms, where it had been 224 and 412.
+
+```sh
+$fleet floor tcp --workload large --mix put=1 --data-fragments 8 --concurrency 68 --clients 17 --duration 15s
+$fleet bench large --workload large --mix put=1 --concurrency 68 --clients 17 --warmup 12s
+```
+
+Durability is unchanged: the same bytes go to the same offsets of the same file, and the same `fdatasync` precedes the acknowledgement.
+A fragment that is not a whole number of pages, or a file system without direct I/O, takes the cached path.

@@ -41,3 +41,52 @@ On loopback, with six saturated cores, eight alternating pairs of 6 s gave a med
 unpaced (12,297 to 15,842). Each variant won four pairs on that shared machine, so a small loss there is neither shown nor excluded.
 
 Pacing was [later removed](metadata-mechanisms.md).
+
+## Fewer packets without pacing
+
+Without pacing, a server at the fleet's rate had 7,000 to 12,000 Raft packets a second, a fifth of them bare ACKs, and about 20,000 of its clients.
+
+A temporary build switched variants every 2 s, in random order, in all processes of one run on separate machines with TLS. **These are exploratory runs.**
+Segments are those of a whole metadata machine, so they include the test network's tunnels, which triple them. Latencies are medians over the slots.
+
+Five metadata servers with 8 shards each, 3,000 clients, `peak --size 5000` at 29,700 ops/s, 6 or 7 slots each:
+
+| Variant | Segments, 1,000/s | Cores | Put p50, ms | Get p50, ms | Get p99 of the slots, ms | In the server: lookup; commit, p50 ms |
+|---|---|---|---|---|---|---|
+| Unchanged | 117 | 1.57 | 25.5 | 12.1 | 45–62 | 5.7; 8.5 |
+| A. Both directions on one connection | 114 | 1.45 | 24.1 | 11.8 | 33–48 | 5.6; 8.3 |
+| B. Rounds ask the fastest quorum | 115 | 1.44 | 23.0 | 9.9 | 39–47 | 4.7; 7.1 |
+| C. No provisional replies | 108 | 1.48 | 23.2 | 12.4 | 29–45 | 4.5; 7.3 |
+| D. Log messages wait up to 2 ms for a round's packet | 112 | 1.45 | 24.9 | 11.4 | 35–54 | 5.1; 9.0 |
+| A to D together | 89 | 1.43 | 23.3 | 11.6 | 33–45 | 4.4; 8.1 |
+| One packet per link and 2 ms | 97 | 1.41 | 25.2 | 12.4 | 37–48 | 6.6; 9.7 |
+| No timer slack | 121 | 1.58 | 24.9 | 11.0 | 30–51 | 5.2; 8.0 |
+| The same without the proposal window | 119 | 1.59 | 24.2 | 12.2 | 37–67 | 6.0; 8.1 |
+| `GOMAXPROCS=3` instead of 6 | 115 | 1.31 | 24.6 | 11.7 | 33–59 | 5.7; 8.3 |
+
+At twice that rate all variants had 151,000 to 172,000 segments and a lookup p50 of 7 to 10 ms, and their p99 ranges overlapped.
+
+B gave the lowest latencies, and C the largest saving without a wait. A needs a new frame direction and its own failure detection, for 3% of the
+segments. D needs a timer in the transport and slows commits. Neither was kept. B and C now share one threshold, the number of pending reads.
+
+Four metadata and 30 storage servers, `peak` at 23,750 ops/s, 11 to 13 slots each. The p99 ranges overlap: 33 to 98 ms for gets.
+
+| Provisional replies end at | Quorum rounds begin at | Segments, 1,000/s | Put p50, ms | Get p50, ms | Commit in the server, ms |
+|---|---|---|---|---|---|
+| 32 | never | 110 | 27.3 | 11.8 | 7.0 |
+| 16 | never | 105 | 26.8 | 12.7 | 6.6 |
+| 32 | 16 | 104 | 26.1 | 11.8 | 6.4 |
+| **16** | **16** (kept) | 102 | 25.8 | 12.5 | 6.3 |
+| 8 | 8 | 96 | 25.3 | 13.1 | 5.9 |
+
+So 7% of the segments go, where pacing saved 17%. Puts gain 1.5 ms and gets lose 0.7. A threshold of 8 would also cost the gets of a half-idle server a
+round trip. A server with more Raft peers should gain more, which was not measured.
+
+### Quorum rounds
+
+An [earlier version](raft-shortcuts.md) gained nothing on loopback. This one needs no estimate per peer. The leader prefers the peers whose
+responses counted most recently, and sends a round to the other voters after 1.5 times the last round's latency. So a follower that fails
+delays the rounds in flight by that much, once. A leader with few reads asks everybody, as before.
+
+It is safe because only the sending of requests changed. A round still takes its reads before its first request, and completes only with the responses of a quorum.
+An omitted request equals a lost one, and a hedge equals the retransmission that rounds already had. The messages are unchanged, so followers of v0.2.0 answer them.

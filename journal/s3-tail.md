@@ -37,3 +37,27 @@ So a gateway is sized by its link: allow 85 KB sent and 66 KB received per `peak
 | Hedges add load | 3% of the operations hedged, also at 3,000 ops/s |
 
 Only fewer bytes would move the limit. k = 4 for 64 KiB objects would save 12% of them, for more packets; it was not tried.
+
+## Twelve gateways: the target is missed
+
+30 storage servers, 4 metadata servers, 12 gateways and 375 clients. One run each of 30 s, after 25 s of warm-up:
+
+| `--rate 23750 --clients 375` | Delivered, ops/s | Put p50; p99, ms | Get p50; p99, ms | Refusals; errors |
+|---|---|---|---|---|
+| `$fleet peak` | 23,725 | 29; 73 | 15; 44 | 0; 0 |
+| `$fleet s3` | 19,265 | 236; 3,916 | 262; 2,900 | 132,366; 3 |
+
+The three errors were connections that closed without a response; their cause was not found. There was no violation.
+
+| Two gateways with the same load, for 6 s | First | Second |
+|---|---|---|
+| The machine's CPU per operation in a local `peak`, µs | 359 | 689 |
+| Mean time of a request in the gateway, ms | 13 | 143 |
+| Cores of the gateway; idle | 0.8; 3.9 | 1.5; 2.6 |
+| TCP retransmissions | 0 | 1,718 |
+
+The other ten machines needed 680 to 898 µs, so only the first was fast. The second gateway's profile was flat: system calls 15%, AES-GCM 7%, copies 4% and MD5 4%.
+A put in its slow-request log had waited 1,133 ms for admission and 146 ms for its fragments, while two sampled storage servers needed 2 and 6 ms for a write.
+
+`netfloor` then sent the gateways' bytes from those twelve machines, with the flags above and `--clients 48 --rate 36300`. It delivered 38% of them, where
+the gateways had delivered 81%. It has no admission control, so that shows that the rate exceeds the links, not by how much.

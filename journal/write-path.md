@@ -99,7 +99,22 @@ So only a block that has been written before, and is still allocated, avoids the
 
 | Source | Result |
 |---|---|
-| The files of emptied segments | There are none. In two minutes of `peak` at 3,000 ops/s, the stores wrote 10,703 MiB, punched 8,482 MiB and unlinked no segment. A segment is mostly holes by the time its last fragment is deleted, unless reclamation waits for that. A store that only grows has no dead blocks at all. Not built. |
+| The files of emptied segments | There are none. In two minutes of `peak` at 3,000 ops/s, the stores wrote 10,703 MiB, punched 8,482 MiB and unlinked no segment. A segment is mostly holes by the time its last fragment is deleted, unless reclamation waits for that. A store that only grows has no dead blocks at all. See below for segments that are emptied by copying. |
 | Zeros written ahead | It works, as above, but writes each segment twice. That doubles the wear of flash, and `peak` is already [limited by the disk's bandwidth](disk-bound.md). |
 | `FALLOC_FL_WRITE_ZEROES`, which has the device zero the blocks | All three file systems refused it on these devices. It is the one to try on NVMe, and needs no change of the format: recovery skips and punches zeros. |
 | Dead ranges inside live segments | Not built. Recovery and tombstones rely on later commits having greater positions, and a `sendfile` that races the reuse would send another bucket's data. |
+
+### Recycling, built and removed
+
+The commit "Try recycling segments" punches no holes on flash. It seals segments at 16 MiB, copies the live fragments out of one 6 s after its first delete,
+and renames the emptied file to a later segment. Exploratory runs of 8 to 10 s, after 20 to 35 s of warm-up for the recycling build:
+
+| Without; with recycling | Put p50, ms | Queue and service time of the slowest fragment, ms | Written, MiB/s |
+|---|---|---|---|
+| ext4 without a journal, 3,000 ops/s, two alternated runs | 4.9–5.1; 5.2–5.3 | 1.8; 1.7 | 121–122; 161–166 |
+| ext4 with a journal on one shared loop device, the same | 17.2–17.9; 15.7–16.6 | 11.1–11.2; 9.1–10.3 | 109–110; 174–183 |
+| 18 storage machines with a journal, 14,250 ops/s, one run | 21.5; 22.4 | 6.9; 6.5 | |
+
+It gains at most 2 ms, on one file system, for 35 to 65% more bytes written. The likely reason is that the copies append to new files and the delete log grows,
+so the journal still commits often, and a sync waits for the device's flushes. It also delays reclamation, and a rebuilt index would find deleted fragments again.
+Its safety at a power loss was therefore not tested.
