@@ -126,7 +126,7 @@ So a commit uses it only if more large fragments are queued, and the last cached
 and measures both times again. A hard disk never uses it.
 
 With that rule, 30 storage machines had **68 puts/s (4,360 MiB/s), and plain TCP had 68**. That is one run of 30 s after 12 s of warm-up, beside a floor of 15 s.
-The mean queue time of two sampled servers was 12 and 20 ms, where it had been 224 and 412.
+The mean queue time of two sampled servers was 12 and 20 ms, against 224 and 412 on the first machines.
 
 ```sh
 $fleet floor tcp --workload large --mix put=1 --data-fragments 8 --concurrency 68 --clients 17 --duration 15s

@@ -60,4 +60,4 @@ The other ten machines needed 680 to 898 µs, so only the first was fast. The se
 A put in its slow-request log had waited 1,133 ms for admission and 146 ms for its fragments, while two sampled storage servers needed 2 and 6 ms for a write.
 
 `netfloor` then sent the gateways' bytes from those twelve machines, with the flags above and `--clients 48 --rate 36300`. It delivered 38% of them, where
-the gateways had delivered 81%. It has no admission control, so that shows that the rate exceeds the links, not by how much.
+the gateways had delivered 81%. It has no admission control, so that suggests that the rate exceeds the links, but not by how much.

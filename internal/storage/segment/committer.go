@@ -239,11 +239,7 @@ func (c *committer) prepareSegment(size int64) error {
 	if c.file != nil {
 		return nil
 	}
-	create := s.openRecycledFile
-	if c.isRewriting {
-		create = s.options.FS.CreateDataFile
-	}
-	file, err := s.createFileWith(create, segmentsDirectory, c.position.getSegmentID())
+	file, err := s.createFile(segmentsDirectory, c.position.getSegmentID())
 	if err != nil {
 		return s.classifyWriteError(err)
 	}

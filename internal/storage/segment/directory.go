@@ -180,14 +180,8 @@ func (s *Store) listFiles(directory string) ([]uint32, error) {
 
 // createFile durably creates a segment or a delete log.
 func (s *Store) createFile(directory string, number uint32) (*appendFile, error) {
-	return s.createFileWith(s.options.FS.CreateDataFile, directory, number)
-}
-
-func (s *Store) createFileWith(
-	create func(path string) (filesystem.DataFile, error), directory string, number uint32,
-) (*appendFile, error) {
 	path := s.getFilePath(directory, number)
-	file, err := create(path)
+	file, err := s.options.FS.CreateDataFile(path)
 	if err != nil {
 		return nil, err
 	}

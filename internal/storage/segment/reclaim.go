@@ -41,7 +41,7 @@ func (m *maintainer) unlinkOrPunch(segmentID uint32, deadCopies []location) erro
 	}
 	if s.index.isRemovable(segmentID) {
 		m.hasUnsyncedUnlinks = true
-		err := ignoreNotExist(s.recycleSegment(segmentID))
+		err := ignoreNotExist(s.options.FS.Remove(s.getFilePath(segmentsDirectory, segmentID)))
 		s.files.drop(segmentID)
 		delete(m.punchedSegments, segmentID)
 		if err == nil {
@@ -104,9 +104,6 @@ func (m *maintainer) punchHoles(segmentID uint32, holes []pageRange) error {
 	}
 	m.punchedSegments[segmentID] = struct{}{}
 	m.store.index.retainSpace(segmentID, 0)
-	if !m.store.isHardDisk() {
-		return nil
-	}
 	return m.store.files.use(segmentID, func(file filesystem.DataFile) error {
 		for _, hole := range holes {
 			if err := file.PunchHole(getOffset(hole.start), getOffset(hole.end-hole.start)); err != nil {

@@ -21,9 +21,7 @@ type retainedSpace struct {
 // probeFileSystem sets RetainsHoles. It runs before anything else uses the index.
 func (s *Store) probeFileSystem() error {
 	state := &s.index.state
-	s.recycledPaths = make(chan string, maxRecycledFileCount)
 	canFreePages, err := s.options.FS.CanFreePages(s.options.Directory)
-	canFreePages = canFreePages && s.isHardDisk()
 	switch {
 	case filesystem.IsFull(err): // The previous result remains.
 	case err != nil:

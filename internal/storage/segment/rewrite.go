@@ -13,9 +13,9 @@ import (
 const (
 	// rewriteDelay lets a segment's other aborted writes expire too. It does not
 	// apply while the retained space exceeds 1/freeSpaceRatio of the free space.
-	rewriteDelay = 6 * time.Second
+	rewriteDelay = 3 * time.Minute
 	// rewriteCheckInterval separates the searches that find nothing to rewrite.
-	rewriteCheckInterval = 2 * time.Second
+	rewriteCheckInterval = 5 * time.Second
 
 	// Each rewrite seals the active segment early. Segments below 1/mergeCount of
 	// the full size are merged when mergeCount of them are unchanged for compactionDelay.

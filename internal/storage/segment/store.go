@@ -17,7 +17,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-const defaultSegmentBytes = 16 << 20
+const defaultSegmentBytes = 256 << 20
 
 // ErrIndexCorrupt is in the chain of Store.Err when the index failed a checksum or cannot be read.
 // Close then discards the index, and the next Open rebuilds it.
@@ -58,8 +58,6 @@ type Options struct {
 // Store is the fragment store of one disk. Its methods may be called
 // concurrently, also after Close. Their errors are *protocol.Error.
 type Store struct {
-	recycledPaths chan string
-
 	options  Options
 	identity identity
 	lock     io.Closer
