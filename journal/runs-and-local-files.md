@@ -124,3 +124,25 @@ of the two a download creates. Links are therefore stored as `tar` stores them, 
 
 Escaping every `%` would have changed the keys of ordinary names. Escaping only invalid bytes lets `5\xb5l` collide with a file named `5%B5l`.
 So a valid name is escaped exactly if it is the escaped form of a name that needs it, which a test checks for all short names over 11 pieces.
+
+## A removed run in a write-once bucket
+
+Its files can be put again, but a new manifest lists new versions, so it never has the deleted one's bytes.
+
+| Option | Verdict |
+|---|---|
+| Omit the versions in such buckets | v0.2.0 refuses that manifest |
+| Record a constant version | A program that passes it as `IfVersion` would fail, in every such run |
+| **Refuse, and name the cause** | Chosen. A lookup now detects the deleted manifest. Before, every file was uploaded first, and stayed without a manifest |
+
+## A killed get
+
+A fixed temporary name with a lock would be cleaned up only by a second attempt. `O_TMPFILE` leaves nothing, where it exists. The file
+is linked before its last sync, because a file system without a journal need not persist the link count with the directory.
+
+## Separate machines
+
+Six servers and a client of 8 vCPUs had links of 30 to 360 MB/s (iperf3), too slow to repeat 20 GB files. One run of 200,000 files of 8 KiB
+took 30 s to publish, 15 to download, 8.1 to verify, 3.1 to list, 1.4 to watch and 8.1 to delete. s5cmd on MinIO took 326 s to upload, and its download
+failed when the client ran out of ports. On a client link that is the bottleneck, `publish` sends 1.5 times the bytes of an S3 client
+with 4+2 coding, so large files cannot be faster there.

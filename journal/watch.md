@@ -57,3 +57,41 @@ manifests' puts, and 87% to 128% of the throughput. The figures in the manual ar
 | Escape the nested file's key, like the top-level one | Three lines, but S3 readers lose the key that v0.2.0 gave it, v0.2.0 cannot download the run, and existing runs still match. |
 | Decode the object | Reads up to 256 MiB for each watcher, needs the storage servers, and accepts a nested copy of a real manifest. |
 | Look up its content type (`--runs`) | Chosen. Every release sets one on the manifest only. It costs one lookup per event, which was not timed. |
+
+The lookup later moved to the server, which has the row in its cache. From the client it was a second request for each watcher and event.
+Its gain was not timed either.
+
+## 1,000 watchers of one prefix
+
+The benchmark was too easy: each of its two generators had a prefix of its own, with 500 watchers. They now run in one further process.
+
+One commit cost each watcher a reply and then a new request, with a new goroutine at both ends. The early watchers' requests also
+competed with the late watchers' replies. A profile at 10,000 events a second had nothing else above 15%.
+
+| Option | Verdict |
+|---|---|
+| Delay the next request in proportion to the number of watchers | Not built. It delays a second commit, also where the watchers have their own machines. |
+| A stream without a limit | Not built. A watcher that is not read would need acknowledgements. |
+| **Up to 32 partial replies to one request, while the watcher is caught up** | Chosen. The limit is random, since with a fixed one all watchers renew at the same commit, which would set the p99. |
+
+| | One reply per request | Partial replies |
+|---|---|---|
+| Server; client CPU per event, µs, from one profile each | 85; 100 | 45; 60 |
+| p50 delay, ms, three alternating runs of `Target/Watch/delay/one-prefix` on 8 vCPUs | 30, 33, 23 | 19, 22, 23 |
+| p99 delay | 110, 123, 100 | 57, 136, 99 |
+| The slowest put of a manifest | 110, 72, 51 | 40, 83, 52 |
+| Cores at one manifest a second, with its put | 0.29, 0.27, 0.32 | 0.24, 0.26, 0.38 |
+
+The target is still missed there, and the p99 did not improve beyond the noise. A run has 30 commits, so its p99 is its slowest commit, and
+`peak`'s own puts had a p99 of 32 to 124 ms. About 100 ms of CPU time per commit remain, mostly in the watchers, which real pipelines
+spend on their own machines. That layout was not measured.
+
+Two clusters in sequence could not resolve 5% of the throughput (77% to 105%). One closed loop with the watchers in its middle is hardly
+better (86% to 105%). The CPU time on an idle cluster is, if one watcher with the same manifests is the control. Against no load at
+all it read 9%, of which more than half was the unbatched puts.
+
+## A first event after 5 s
+
+When 1,000 watchers started at once, the last one caught up after 3.7 to 6.1 s in three of ten starts. A liveness check that fell between
+a handshake's last bytes and its end could send no ping, and only the first silent check sends one. With its call cancelled, the client
+avoided that server until the connection timed out. The end of a handshake now counts as received data: ten alternating starts took at most 1.8 s.
