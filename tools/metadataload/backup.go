@@ -2,7 +2,10 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/config/inventory"
 	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
 )
 
@@ -51,16 +56,18 @@ func (l *load) measureCommand(b *testing.B, name string, arguments ...string) []
 	}
 }
 
-// measureBackup times a first backup and its verification.
+// measureBackup times a first backup, its verification and a recovery from it.
 func (l *load) measureBackup(b *testing.B) {
 	directory := b.TempDir()
 	var result struct{ Size float64 }
 	require.NoError(b, json.Unmarshal(l.measureCommand(b, "backup", "backup", directory, "--json"), &result))
 	b.ReportMetric(result.Size/mebibyte, "directory-MiB")
 	l.measureCommand(b, "verify", "backup", directory, "--verify")
+	l.measureRestore(b, directory)
 }
 
-// measureFollower reports how far a following backup lags behind saturating commits.
+// measureFollower reports how far a following backup lags behind saturating commits, and times a recovery that
+// replays its logs.
 func (l *load) measureFollower(b *testing.B) {
 	directory := b.TempDir()
 	follower := l.cluster.NewCommand("backup", directory, "--follow")
@@ -89,4 +96,41 @@ func (l *load) measureFollower(b *testing.B) {
 	b.ReportMetric(commitRate, "commits/s")
 	b.ReportMetric(maxAgeSeconds, "max-age-s")
 	b.ReportMetric(readPeakMemory(follower.Process.Pid), "follower-MiB")
+	l.measureRestore(b, directory)
+}
+
+// measureRestore empties every metadata server, and times the recovery from the backup in directory.
+func (l *load) measureRestore(b *testing.B, directory string) {
+	nodes := l.cluster.ListNodes(config.RoleMetadata)
+	for _, node := range nodes {
+		node.Process.Kill()
+	}
+	for _, node := range nodes {
+		require.NoError(b, os.RemoveAll(node.DataDirectory))
+		require.NoError(b, l.cluster.StartNode(node))
+	}
+	recoverArguments := []string{
+		"recover", "--config", inventory.GetNodePath(l.cluster.Directory, nodes[0].Name), "--backup", directory,
+	}
+	areServersAnswering := func() bool {
+		plan := l.cluster.Run(nil, append(recoverArguments, "--dry-run", "--json")...)
+		return strings.Contains(plan.Stdout, `"silent_servers":[]`)
+	}
+	require.Eventually(b, areServersAnswering, time.Minute, time.Second)
+	startTime := time.Now()
+	l.measureCommand(b, "recover", append(recoverArguments, "--accept-data-loss")...)
+	l.cluster.RunSuccessfully("status", "--wait", "1h")
+	b.ReportMetric(time.Since(startTime).Seconds(), "healthy-s")
+	var serverMiB float64
+	for _, node := range nodes {
+		serverMiB = max(serverMiB, readPeakMemory(node.PID))
+	}
+	b.ReportMetric(serverMiB, "server-MiB")
+
+	require.EqualValues(b, *keyCount+l.awaitedKeyCount, l.cluster.GetStatus().ObjectCount)
+	const sampleCount = 100_000
+	lookUpRandomKey := func(ctx context.Context, _ int) error { return l.lookUpKey(ctx, pickUniformKey()) }
+	_, err := runClosedLoop(256, func(index int) bool { return index < sampleCount }, lookUpRandomKey)
+	require.NoError(b, err)
+	l.cluster.RunSuccessfully("confirm-recovery", "--force")
 }
