@@ -55,7 +55,9 @@ func (h putHistory) writeUntilCancelled(ctx context.Context, t *testing.T, store
 
 // requireRestoredObjects requires that each key holds its last put before backupTime, or a later one.
 // It returns the number of keys that hold an earlier put than their last.
-func (h putHistory) requireRestoredObjects(t *testing.T, store *client.Client, backupTime time.Time) (revertedCount int) {
+func (h putHistory) requireRestoredObjects(
+	t *testing.T, store *client.Client, backupTime time.Time,
+) (revertedCount int) {
 	for key, puts := range h {
 		if puts[0].acknowledgedTime.After(backupTime) {
 			continue
@@ -127,7 +129,7 @@ func TestAllMetadataIsRestoredFromAFollowedBackup(t *testing.T) {
 	writer.Wait()
 	d.processes["backup"].Signal(syscall.SIGCONT)
 
-	// The follower keeps running throughout "A metadata majority is lost" of docs/operations.md.
+	// "A metadata majority is lost" of docs/operations.md, by an operator who has not stopped the follower.
 	d.startNodes(metadataNames...)
 	backupTime := d.verifyBackup()
 	require.Contains(t, d.runRecover("--backup", d.joinPath("backup"), "--dry-run"), "5 groups lack a majority")

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A copy is replaced once its log exceeds both its snapshot and minReplacedLogBytes. That bounds the size of the
-	// directory and the time of a restore, and a snapshot costs about as much as the log that it replaces.
+	// A copy is replaced once its log exceeds both half of its snapshot and minReplacedLogBytes. That bounds the size
+	// of the directory and the time of a recovery; see journal/backup.md.
 	minReplacedLogBytes = 1 << 20
 	// maxSnapshotTries applies without Options.ShouldFollow.
 	maxSnapshotTries = 3
@@ -106,7 +106,7 @@ func (c *groupCopier) updateCopy(ctx context.Context) error {
 		return err
 	}
 	err = c.commitCopy(ctx, extended)
-	if (err == nil) && (extended.Log.SizeBytes > max(extended.Snapshot.SizeBytes, minReplacedLogBytes)) {
+	if (err == nil) && (extended.Log.SizeBytes > max(extended.Snapshot.SizeBytes/2, minReplacedLogBytes)) {
 		return errNeedsSnapshot
 	}
 	return err

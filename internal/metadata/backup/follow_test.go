@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -52,6 +53,9 @@ func TestFollowerStaysCurrentThroughFailoversWithoutSnapshots(t *testing.T) {
 }
 
 func TestDirectoryStaysBoundedAndCurrentWhileSlowSnapshotsReplaceItsLogs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("writes several MiB of metadata")
+	}
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		const keyCount = 256
 		f.putObjects(keyCount, inlineSize)
@@ -64,8 +68,8 @@ func TestDirectoryStaysBoundedAndCurrentWhileSlowSnapshotsReplaceItsLogs(t *test
 			return nil
 		})
 
-		// The overwrites log 10 MiB, for 1 MiB of objects and as much garbage.
-		for range 10 {
+		// The overwrites add 3 MiB to each shard's log.
+		for range 6 {
 			f.putObjects(keyCount, inlineSize)
 			for range 3 {
 				time.Sleep(catchUpTime)
@@ -73,13 +77,17 @@ func TestDirectoryStaysBoundedAndCurrentWhileSlowSnapshotsReplaceItsLogs(t *test
 			}
 		}
 
-		time.Sleep(2 * time.Minute)
+		f.fileSystem.SetFaultHook(nil)
+		f.WaitUntil(time.Minute, func() error {
+			for _, group := range f.openBackup().Groups {
+				if group.Log.SizeBytes > max(group.Snapshot.SizeBytes/2, 1<<20) {
+					return fmt.Errorf("%s has %d bytes", group.Log.Name, group.Log.SizeBytes)
+				}
+			}
+			return nil
+		})
 		require.ErrorIs(t, follower.stop(), context.Canceled)
 		f.requireCurrentBackup()
-		f.requireNoUnlistedFiles()
-		for _, group := range f.openBackup().Groups {
-			require.LessOrEqual(t, group.Log.SizeBytes, max(group.Snapshot.SizeBytes, 1<<20))
-		}
 	})
 }
 

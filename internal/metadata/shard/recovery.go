@@ -31,6 +31,8 @@ func (s *Shard) RecordRecovery(db *pebble.DB, buckets []*protocol.Bucket, nowUni
 			t.state.RecoveryHorizonUnixMs = t.state.HorizonUnixMs
 		}
 		t.state.RecoveryUnixMs = max(t.state.RecoveryUnixMs, nowUnixMs)
+		// The lost entries may have deleted the garbage that waited for the backup, which then counts as unreadable.
+		t.state.BackupDeadlineMs = 0
 		t.state.FormatVersion = max(t.state.FormatVersion, protocol.Revision2+1)
 		t.saveState()
 	})
