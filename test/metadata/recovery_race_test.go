@@ -51,11 +51,14 @@ func TestInterruptedRestoreIsRepeatable(t *testing.T) {
 		// These versions are only in the backup's logs, so a replica with a part of the backup lacks them.
 		f.putObjects()
 		source := f.updateBackup(backupDisk)
-		f.emptyNodes(f.listMetadataNodes()...)
+		// Without the third server, they form no new cluster.
+		f.listMetadataNodes()[2].Kill()
+		f.emptyNodes(f.listMetadataNodes()[:2]...)
 		f.recoverWithInterruptions(source, func() {
 			time.Sleep(time.Second)
 			// A run without the backup must not take a partly imported shard for a survivor.
 			options := f.newRecoveryOptions(nil)
+			options.Addresses = append(options.Addresses, f.GetNode("storage-1").Config.Address)
 			options.AllowsEmptyShards = true
 			plan, err := recovery.PlanRecovery(t.Context(), options)
 			require.NoError(t, err)
@@ -64,7 +67,8 @@ func TestInterruptedRestoreIsRepeatable(t *testing.T) {
 			}
 		})
 		f.requireContents()
-		f.waitForHealthyStatus()
+		f.emptyNodes(f.listMetadataNodes()[2])
+		f.WaitUntilReady()
 	})
 }
 
@@ -216,5 +220,6 @@ func TestRecoveryReusesNoIDOfTheLostControlState(t *testing.T) {
 
 		f.startNodes(nodes[0], nodes[1], added)
 		f.WaitUntilReady()
+		require.Empty(t, f.waitForHealthyStatus().Drains, "a skipped ID is no finished drain")
 	})
 }

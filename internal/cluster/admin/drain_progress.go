@@ -115,7 +115,8 @@ func listFinishedDrains(view *clustermap.View) (drains []DrainProgress) {
 		})
 	}
 	for _, node := range view.Nodes() {
-		if node.State == protocol.State_STATE_REMOVED {
+		// A tombstone without an address only reserves an ID that a recovery has skipped.
+		if (node.State == protocol.State_STATE_REMOVED) && (node.Address != "") {
 			addDrain(DrainTarget{NodeName: node.Name}, node.Epoch)
 		}
 	}

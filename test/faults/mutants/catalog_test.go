@@ -35,7 +35,7 @@ var mutants = []mutant{
 		faultKinds:       "duplicate",
 		expectedPromises: []history.Promise{history.Durability},
 		substitutions: []substitution{
-			{"internal/metadata/shard/attempt.go", "if !t.isAttemptPending(attemptID) {", "if false {"},
+			{"internal/metadata/shard/attempt.go", "if !t.isAttemptPending(attemptID) ||", "if false ||"},
 			// Several assertions of the shard notice a dead attempt that is accepted.
 			{"internal/metadata/shard/assertions.go", "if !condition &&", "if false &&"},
 		},
