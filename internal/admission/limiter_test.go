@@ -140,6 +140,7 @@ func TestLastingOverloadBoundsWaitOfSlowClients(t *testing.T) {
 	runModel(t, func(t *testing.T, m *model) {
 		m.server.SetLimit(serverCapacity / 10)
 		limiters := newLimiters(100)
+		m.runOpenLoop(t.Context(), limiters, 0.05, 10*time.Second)
 		m.runOpenLoop(t.Context(), limiters, 0.25, 40*time.Second)
 		during := m.runOpenLoop(t.Context(), limiters, 0.25, 10*time.Second)
 		require.Positive(t, during.refusalCount)
@@ -151,7 +152,7 @@ func TestOperationIsNotRefusedAtNextWindowAfterLongWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := newLimiters(1)[0]
 		var steps []Step
-		// Each window shrinks to one slot, and probes only after 3 s.
+		// Each window shrinks to one slot, and probes only after maxProbeInterval.
 		for _, resource := range []Resource{storage, leader} {
 			step := limiter.StartStep(t.Context(), resource)
 			time.Sleep(time.Hour)
@@ -301,9 +302,9 @@ func TestFullWindowBlocksOnlyNewOperationsAtItsServerAndExpires(t *testing.T) {
 func TestDistantClientIsNotLimited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := newLimiters(1)[0]
-		for range 10 {
+		for range 300 {
 			step := limiter.StartStep(t.Context(), leader)
-			time.Sleep(400 * time.Millisecond)
+			time.Sleep(600 * time.Millisecond)
 			step.RecordAnswer(0)
 		}
 		require.EqualValues(t, initialLimit, limiter.windows[leader].limit)

@@ -18,10 +18,13 @@ const (
 	// Each round trip adds one slot, and another for every waitersPerSlot waiting operations, up to initialLimit.
 	// So the windows of competing clients converge, and one that has fallen behind catches up.
 	waitersPerSlot = 16
-	// The base latency is the minimum over one to two baseLatencyPeriods. maxBaseLatency keeps a standing queue from
-	// being taken for the round trip.
-	baseLatencyPeriod = time.Minute
-	maxBaseLatency    = 300 * time.Millisecond
+	// The base latency is the minimum over one to two baseLatencyPeriods. It starts at initialBaseLatency, which
+	// covers a satellite link. It never rises above maxBaseLatency, so a standing queue is not taken for the round trip.
+	baseLatencyPeriod  = time.Minute
+	initialBaseLatency = 750 * time.Millisecond
+	maxBaseLatency     = 300 * time.Millisecond
+	// maxProbeInterval must exceed the latency of an overloaded server, or probes would add to its queue.
+	maxProbeInterval = 10 * time.Second
 )
 
 // window is the congestion window of one resource. Limiter.mutex guards it.
@@ -52,7 +55,7 @@ type window struct {
 	isProbeScheduled bool
 }
 
-func newWindow() *window { return &window{limit: initialLimit, minLatency: maxBaseLatency} }
+func newWindow() *window { return &window{limit: initialLimit, minLatency: initialBaseLatency} }
 
 func (w *window) hasFreeSlot() bool { return float64(w.stepCount+1) <= w.limit+w.roundingOffset }
 
@@ -65,7 +68,7 @@ func (w *window) updateBaseLatency(now time.Time, latency time.Duration) time.Du
 	if now.Sub(w.periodStartTime) >= baseLatencyPeriod {
 		w.periodStartTime = now
 		w.previousMinLatency = w.minLatency
-		w.minLatency = maxBaseLatency
+		w.minLatency = max(w.minLatency, maxBaseLatency)
 	}
 	w.minLatency = min(w.minLatency, latency)
 	return min(w.minLatency, w.previousMinLatency)
@@ -110,7 +113,7 @@ func (w *window) growIfIdle(now time.Time) {
 
 // getProbeTime returns when a full window admits one more operation, in case its steps wait for a failed server.
 func (w *window) getProbeTime() time.Time {
-	return w.admissionTime.Add(min(targetDelay+3*w.latestLatency, congestionRetention))
+	return w.admissionTime.Add(min(targetDelay+3*w.latestLatency, maxProbeInterval))
 }
 
 func (w *window) admitWaiters() {
