@@ -39,13 +39,14 @@ multipart object shows nothing, so such a version is read if an older candidate 
 
 All figures are short runs on a shared 32-core machine with a load average of 75 to 140, so only large differences mean anything.
 
-`scripts/bench-local.sh /dev/shm --workload peak --duration 18s --warmup 5s` on 8 cores, in a bucket without a retention. The two builds
-alternated while the machine's load rose.
+`scripts/bench-local.sh /dev/shm --workload peak --duration 18s --warmup 5s` on 8 cores, with the builds alternating. The later build was slower in
+five of six pairs, but by less than its own spread, so these runs show neither a cost nor its absence.
 
-| Build | Operations/s |
-|---|---|
-| before the shard's change | 13,508; 12,251; 10,881 |
-| after it | 12,904; 11,279; 10,850 |
+| Operations/s | 18 s, earlier build first, under rising load | 10 s, later build first |
+|---|---|---|
+| before the shard's change | 13,508; 12,251; 10,881 | 7,226; 9,457; 7,314 |
+| after it, no retention | 12,904; 11,279; 10,850 | 2,885; 8,462; 9,078 |
+| a retention of 1 s, in a build that also has the audit log | | 7,117; 7,476 |
 
 `go test ./internal/metadata/shard -bench 'Commit$|Reclaim$' -benchtime 200000x -cpu 2`, for each overwrite:
 
@@ -54,6 +55,9 @@ alternated while the machine's load rose.
 | before | 18 to 45 µs | 32 | 7 to 21 µs | 10 |
 | no retention | 22 to 66 µs | 32 | 6 to 31 µs | 10 |
 | retention | 41 to 51 µs | 49 | 47 to 62 µs | 31 |
+
+To cancel the noise, both builds then ran 100,000 commits and their reclamation without a retention, at the same time on one core. In six
+such pairs, the later build's user CPU time differed by −3.0% to +2.3%.
 
 Reclamation with a retention first took 87 to 199 µs. The expiry cursor held only a time, so each tick stepped over the tombstones of all versions
 that were retired in the same tick. It now holds the sequence too.
