@@ -39,34 +39,29 @@ func newS3Store(options S3Options, endpoint *url.URL, tlsConfig *tls.Config, buc
 }
 
 type s3Request struct {
-	method, key, query string
-	header             http.Header
-	body               io.Reader
-	size               int64
+	method, key string
+	query       url.Values
+	header      http.Header
+	body        io.Reader
+	size        int64
 	// readBody consumes a successful response.
 	readBody func(io.Reader) error
 }
 
 // send returns the response's ETag and length.
 func (s s3Store) send(ctx context.Context, call s3Request) (current revision, size int64, err error) {
-	target := *s.pool.endpoint
-	target.Path, target.RawQuery = "/"+s.bucket, call.query
+	path := s.bucket
 	if call.key != "" {
-		target.Path += "/" + call.key
+		path += "/" + call.key
 	}
-	request := &http.Request{Method: call.method, URL: &target, Host: target.Host, Header: call.header, ContentLength: call.size}
-	if request.Header == nil {
-		request.Header = http.Header{}
-	}
-	if call.body != nil {
-		request.Body = io.NopCloser(call.body)
-	}
-	s.signer.Sign(request, sigv4.UnsignedPayload, time.Now())
+	request := s.signer.BuildRequest(*s.pool.endpoint, sigv4.Request{
+		Method: call.method, Path: path, Query: call.query, Header: call.header, Body: call.body, SizeBytes: call.size,
+	}, time.Now())
 	sendErr := s.pool.sendRequest(ctx, request, func(response *http.Response) {
 		if response.StatusCode >= http.StatusMultipleChoices {
 			detail, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)) // The status decides.
 			cause := classifyResponse(response.StatusCode, string(detail))
-			err = fmt.Errorf("%s %s: %w: %s %q", call.method, target.Path, cause, response.Status, detail)
+			err = fmt.Errorf("%s %s: %w: %s %q", call.method, request.URL.Path, cause, response.Status, detail)
 			return
 		}
 		current, size = revision{IfETag: response.Header.Get("ETag")}, response.ContentLength
@@ -75,7 +70,7 @@ func (s s3Store) send(ctx context.Context, call s3Request) (current revision, si
 		}
 	})
 	if sendErr != nil {
-		err = fmt.Errorf("%s %s: %w: %w", call.method, target.Path, client.ErrOutcomeUnknown, sendErr)
+		err = fmt.Errorf("%s %s: %w: %w", call.method, request.URL.Path, client.ErrOutcomeUnknown, sendErr)
 	}
 	return current, size, err
 }
@@ -153,7 +148,7 @@ func (s s3Store) list(ctx context.Context, prefix, startAfter string) ([]string,
 	if startAfter != "" {
 		query.Set("start-after", startAfter)
 	}
-	_, _, err := s.send(ctx, s3Request{method: http.MethodGet, query: query.Encode(), readBody: func(body io.Reader) error {
+	_, _, err := s.send(ctx, s3Request{method: http.MethodGet, query: query, readBody: func(body io.Reader) error {
 		return xml.NewDecoder(body).Decode(&page)
 	}})
 	return page.Keys, err

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/agent"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
@@ -100,9 +101,7 @@ type Server struct {
 	shardsByID     map[protocol.ShardID]*shardState
 
 	// workers counts the goroutines that use the database, running queries included.
-	workers sync.WaitGroup
-	// queryMutex orders the admission of queries against the wait for workers.
-	queryMutex      sync.Mutex
+	workers         async.Gate
 	lookupQueue     lookupQueue
 	forwarding      lookupForwarding
 	readSessions    *readSessions
@@ -223,9 +222,8 @@ func (s *Server) run() error {
 	err = s.member.Run(s.ctx)
 
 	s.isServing.Store(false)
-	s.queryMutex.Lock()
 	s.cancel()
-	s.queryMutex.Unlock()
+	s.workers.Close()
 	s.lookupQueue.close()
 	s.workers.Wait()
 	return err
@@ -256,13 +254,7 @@ func newStoppingError() error {
 
 // beginQuery keeps the database open until the caller calls workers.Done, unless the server is stopping.
 func (s *Server) beginQuery() (isAdmitted bool) {
-	s.queryMutex.Lock()
-	defer s.queryMutex.Unlock()
-	if s.ctx.Err() != nil {
-		return false
-	}
-	s.workers.Add(1)
-	return true
+	return (s.ctx.Err() == nil) && s.workers.TryEnter()
 }
 
 // trackHandler keeps the database open while handle runs, and ends its context when the server stops.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/hex"
+	"math/bits"
 	"slices"
 )
 
@@ -75,3 +76,12 @@ func (o *Object) ComputeETag() string {
 	}
 	return hex.EncodeToString(o.Checksum) + "-1"
 }
+
+// FragmentSet has one bit for each fragment index of a stripe.
+type FragmentSet uint32
+
+// HasIndex reports whether the set contains fragmentIndex.
+func (s FragmentSet) HasIndex(fragmentIndex int) bool { return s&(1<<fragmentIndex) != 0 }
+
+// CountFragments returns the size of the set.
+func (s FragmentSet) CountFragments() int { return bits.OnesCount32(uint32(s)) }

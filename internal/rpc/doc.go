@@ -43,7 +43,6 @@
 // A lock is acquired only after those to its left.
 //
 //	socketCache.mutex > clientConnection.mutex > peer.mutex, sender.mutex
-//	Pool.closeMutex > peer.mutex
 //	Pending.mutex > sender.ioMutex > sender.mutex, socket.stagedMutex
 //	clientConnection.mutex > sender.ioMutex
 //

@@ -105,15 +105,16 @@ func (p *peer) getConnection(slotIndex int) (*clientConnection, error) {
 	if c := slot.Load(); c != nil {
 		return c, nil
 	}
-	p.pool.closeMutex.RLock()
-	defer p.pool.closeMutex.RUnlock()
+	isOpen := p.pool.starts.TryEnter()
+	if !isOpen {
+		return nil, errPoolClosed
+	}
+	defer p.pool.starts.Done()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch c := slot.Load(); {
 	case c != nil:
 		return c, nil
-	case p.pool.isClosed:
-		return nil, errPoolClosed
 	case time.Now().Before(p.nextDialTime):
 		return nil, p.dialError
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/invariants"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -60,16 +61,14 @@ type Host struct {
 	// lifecycleLock serializes adding, removing and restoring replicas.
 	lifecycleLock chan struct{}
 
-	ctx    context.Context // ends when the host fails or closes
-	cancel context.CancelFunc
-	// activityMutex orders tasks.Add before tasks.Wait.
-	activityMutex sync.RWMutex
-	tasks         sync.WaitGroup
-	failOnce      sync.Once
-	failed        chan struct{}
-	failure       error
-	closeLock     chan struct{}
-	isClosed      bool
+	ctx       context.Context // ends when the host fails or closes
+	cancel    context.CancelFunc
+	tasks     async.Gate
+	failOnce  sync.Once
+	failed    chan struct{}
+	failure   error
+	closeLock chan struct{}
+	isClosed  bool
 }
 
 // Open recovers or creates the store in options.Directory. The host sends and
@@ -184,13 +183,7 @@ func (h *Host) fail(err error) {
 // beginTask registers work that Close must wait for, unless the host has stopped.
 // The caller calls h.tasks.Done.
 func (h *Host) beginTask() bool {
-	h.activityMutex.RLock()
-	defer h.activityMutex.RUnlock()
-	if h.ctx.Err() != nil {
-		return false
-	}
-	h.tasks.Add(1)
-	return true
+	return (h.ctx.Err() == nil) && h.tasks.TryEnter()
 }
 
 // Close completes all pending requests with errors and releases the store. It is idempotent.
@@ -202,9 +195,8 @@ func (h *Host) Close() error {
 	}
 	h.isClosed = true
 	h.metrics.unregister(h.options.Registerer)
-	h.activityMutex.Lock()
 	h.cancel()
-	h.activityMutex.Unlock()
+	h.tasks.Close()
 
 	closed := make(chan error, 1)
 	go func() {

@@ -165,10 +165,10 @@ func (l *leader) repairDirectly(ctx context.Context, inspections []inspection) [
 	group := &rebuildGroup{leader: l, purpose: purposeRepair}
 	for index, inspected := range inspections {
 		l.logger.Warn("found a stripe with missing or corrupt fragments",
-			"attempt", protocol.AttemptID(inspected.stripe.AttemptId), "count", inspected.damaged.countFragments())
+			"attempt", protocol.AttemptID(inspected.stripe.AttemptId), "count", inspected.damaged.CountFragments())
 		health := l.topology.Load().evaluateStripe(inspected)
 		plan := l.planRepair(health)
-		if len(plan.GetDiskIds()) < health.misplaced.countFragments() {
+		if len(plan.GetDiskIds()) < health.misplaced.CountFragments() {
 			continue
 		}
 		err := group.startRebuild(ctx, plan, health.computePriority(), func() { inspections[index].damaged = 0 })

@@ -124,9 +124,9 @@ func (l *leader) addOldestStripes(batch *demotionBatch, sourceDisks diskSet, pro
 	return nil
 }
 
-func countBytesOnDisks(stripe *protocol.Stripe, fragments fragmentSet, disks diskSet) (totalBytes float64) {
+func countBytesOnDisks(stripe *protocol.Stripe, fragments protocol.FragmentSet, disks diskSet) (totalBytes float64) {
 	for fragmentIndex, diskID := range stripe.DiskIds {
-		if fragments.hasIndex(fragmentIndex) && disks[diskID] {
+		if fragments.HasIndex(fragmentIndex) && disks[diskID] {
 			totalBytes += float64(stripe.FragmentSize())
 		}
 	}

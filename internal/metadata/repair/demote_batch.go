@@ -46,7 +46,7 @@ type copyRequest struct {
 }
 
 // addStripe plans the move of the stripe's reachable fragments on flash, and returns those that have a target.
-func (b *demotionBatch) addStripe(l *leader, stripe *protocol.Stripe) (planned fragmentSet) {
+func (b *demotionBatch) addStripe(l *leader, stripe *protocol.Stripe) (planned protocol.FragmentSet) {
 	topology := l.topology.Load()
 	health := topology.evaluateStripe(inspection{stripe: stripe})
 	// A move would make the concurrent repair of the stripe fail.
@@ -57,7 +57,7 @@ func (b *demotionBatch) addStripe(l *leader, stripe *protocol.Stripe) (planned f
 	diskIDs := slices.Clone(stripe.DiskIds)
 	isFull := false
 	for fragmentIndex, sourceID := range stripe.DiskIds {
-		if topology.view.Disk(sourceID).GetClass() != placement.Flash || health.unavailable.hasIndex(fragmentIndex) {
+		if topology.view.Disk(sourceID).GetClass() != placement.Flash || health.unavailable.HasIndex(fragmentIndex) {
 			continue
 		}
 		copied := &protocol.FragmentCopy{Stripe: stripe, FragmentIndex: uint32(fragmentIndex)}

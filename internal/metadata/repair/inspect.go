@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -23,34 +22,28 @@ const (
 	overloadBackoff      = 100 * time.Millisecond
 )
 
-// fragmentSet has one bit per fragment index.
-type fragmentSet uint32
-
-func (s fragmentSet) hasIndex(fragmentIndex int) bool { return s>>fragmentIndex&1 != 0 }
-func (s fragmentSet) countFragments() int             { return bits.OnesCount32(uint32(s)) }
-
 // inspection is what the storage servers said about the checked fragments of a stripe.
 type inspection struct {
 	stripe *protocol.Stripe
 	// damaged fragments are missing or corrupt; the disks of unanswered ones did not say.
-	damaged, unanswered fragmentSet
+	damaged, unanswered protocol.FragmentSet
 	// intact fragments were confirmed by their disks, which the map may list as offline.
-	intact fragmentSet
+	intact protocol.FragmentSet
 }
 
 func (i inspection) isUndamaged() bool { return i.damaged == 0 }
 
-func (i inspection) addDisksTo(disks diskSet, fragments fragmentSet) {
+func (i inspection) addDisksTo(disks diskSet, fragments protocol.FragmentSet) {
 	for fragmentIndex, diskID := range i.stripe.DiskIds {
-		if fragments.hasIndex(fragmentIndex) {
+		if fragments.HasIndex(fragmentIndex) {
 			disks[diskID] = true
 		}
 	}
 }
 
 // countSpareFragments returns how many fragments beyond k remain without lost. Below 0, the stripe is unreadable.
-func (i inspection) countSpareFragments(lost fragmentSet) int {
-	return len(i.stripe.DiskIds) - lost.countFragments() - int(i.stripe.DataFragmentCount)
+func (i inspection) countSpareFragments(lost protocol.FragmentSet) int {
+	return len(i.stripe.DiskIds) - lost.CountFragments() - int(i.stripe.DataFragmentCount)
 }
 
 // checkScope selects the fragments to check.
@@ -88,7 +81,7 @@ func (r replica) inspectStripes(ctx context.Context, stripes []*protocol.Stripe,
 		case !shard.HasSameLocations(present, inspected.stripe):
 			movedIndexes, movedStripes = append(movedIndexes, index), append(movedStripes, present)
 		default:
-			r.damagedFragments.Add(float64(inspected.damaged.countFragments()))
+			r.damagedFragments.Add(float64(inspected.damaged.CountFragments()))
 		}
 	}
 	repeated, err := r.inspectStripes(ctx, movedStripes, scope)
@@ -106,8 +99,8 @@ type fragmentReference struct {
 
 // findOfflineSources returns the fragments on offline disks of running servers, if the stripe may be unreadable
 // without them. Such a disk serves reads if only its writes fail.
-func (t *topology) findOfflineSources(stripe *protocol.Stripe, scope checkScope) fragmentSet {
-	var sources fragmentSet
+func (t *topology) findOfflineSources(stripe *protocol.Stripe, scope checkScope) protocol.FragmentSet {
+	var sources protocol.FragmentSet
 	var availableCount uint32
 	for fragmentIndex, diskID := range stripe.DiskIds {
 		if t.health[diskID].isUnreachable {
@@ -131,7 +124,7 @@ func (r replica) checkFragments(ctx context.Context, stripes []*protocol.Stripe,
 		inspections[index].stripe = stripe
 		offlineSources := r.topology.Load().findOfflineSources(stripe, scope)
 		for fragmentIndex, diskID := range stripe.DiskIds {
-			if scope.hasDisk(diskID) || offlineSources.hasIndex(fragmentIndex) {
+			if scope.hasDisk(diskID) || offlineSources.HasIndex(fragmentIndex) {
 				referencesByDisk[diskID] = append(referencesByDisk[diskID], fragmentReference{&inspections[index], fragmentIndex})
 			}
 		}

@@ -42,9 +42,9 @@ const (
 type stripeHealth struct {
 	inspection
 	// unavailable fragments cannot be read now; misplaced ones need a new location.
-	unavailable, misplaced fragmentSet
+	unavailable, misplaced protocol.FragmentSet
 	// excess fragments are misplaced because their machine or rack holds too many.
-	excess fragmentSet
+	excess protocol.FragmentSet
 }
 
 func (t *topology) evaluateStripe(inspected inspection) stripeHealth {
@@ -66,7 +66,7 @@ func (t *topology) evaluateStripe(inspected inspection) stripeHealth {
 }
 
 // findExcessFragments returns the fragments without which the stripe obeys the placement rule.
-func (t *topology) findExcessFragments(diskIDs []protocol.DiskID) (excess fragmentSet) {
+func (t *topology) findExcessFragments(diskIDs []protocol.DiskID) (excess protocol.FragmentSet) {
 	var keptDiskIDs []protocol.DiskID
 	for fragmentIndex, diskID := range diskIDs {
 		keptDiskIDs = append(keptDiskIDs, diskID)
@@ -145,9 +145,9 @@ func (l *leader) planRepair(health stripeHealth) *protocol.ReplaceFragments {
 		return nil
 	}
 	plan, diskIDs := &protocol.ReplaceFragments{Expected: health.stripe}, slices.Clone(health.stripe.DiskIds)
-	for _, fragments := range []fragmentSet{health.misplaced & health.unavailable, health.misplaced &^ health.unavailable} {
+	for _, fragments := range []protocol.FragmentSet{health.misplaced & health.unavailable, health.misplaced &^ health.unavailable} {
 		for fragmentIndex := range diskIDs {
-			if !fragments.hasIndex(fragmentIndex) {
+			if !fragments.HasIndex(fragmentIndex) {
 				continue
 			}
 			if diskID, isFound := l.pickRepairTarget(diskIDs, fragmentIndex); isFound {

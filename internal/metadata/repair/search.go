@@ -103,7 +103,7 @@ func (s *search) addMissingFragments(health stripeHealth) {
 		return
 	}
 	for fragmentIndex, checksum := range health.stripe.Checksums {
-		if (health.unavailable | health.unanswered).hasIndex(fragmentIndex) {
+		if (health.unavailable | health.unanswered).HasIndex(fragmentIndex) {
 			s.missingIDs[checksum] = health.stripe.FragmentID(fragmentIndex)
 		}
 	}

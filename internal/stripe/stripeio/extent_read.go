@@ -17,7 +17,7 @@ type ExtentRead struct {
 
 // NewExtentRead requires a valid stripe, and sends nothing. ctx provides only the deadline of the requests.
 func (t *Transfer) NewExtentRead(ctx context.Context, stripe *protocol.Stripe, extent erasure.Extent) ExtentRead {
-	required := fragmentSet(1<<extent.FragmentCount-1) << extent.FirstFragment
+	required := protocol.FragmentSet(1<<extent.FragmentCount-1) << extent.FirstFragment
 	r := t.newReading(ctx, stripe, required, extent.FirstBlock, extent.BlockCount)
 	r.enableSpreading()
 	return ExtentRead{reading: r, extent: extent}

@@ -15,7 +15,7 @@ func (r *reading) isOnHardDisk(fragmentIndex int) bool {
 // selectTracker keeps the latencies of hard disks apart, since next to flash each of them would count as a straggler.
 func (r *reading) selectTracker() *tracker {
 	for fragmentIndex := range r.stripe.DiskIds {
-		if r.required.has(fragmentIndex) && r.isOnHardDisk(fragmentIndex) {
+		if r.required.HasIndex(fragmentIndex) && r.isOnHardDisk(fragmentIndex) {
 			return &r.transfer.hardDiskReads
 		}
 	}

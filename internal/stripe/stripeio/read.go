@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/bits"
 	"strings"
 
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
@@ -20,12 +19,6 @@ import (
 
 // ErrUnreadable means that fewer than k fragments of a stripe could be read intact.
 var ErrUnreadable = errors.New("too few intact fragments are reachable")
-
-// fragmentSet has one bit per fragment index.
-type fragmentSet uint32
-
-func (s fragmentSet) has(fragmentIndex int) bool { return s&(1<<fragmentIndex) != 0 }
-func (s fragmentSet) getCount() int              { return bits.OnesCount32(uint32(s)) }
 
 // reading is the state of one read of the same blocks from several fragments.
 type reading struct {
@@ -44,9 +37,9 @@ type reading struct {
 	caches    placement.CacheRing
 	// blocks holds the verified blocks of each received fragment.
 	blocks             []*buffer.Buffer
-	required, received fragmentSet
+	required, received protocol.FragmentSet
 	// These concern only the requests to a fragment's own disk. A redirect removes the fragment from started.
-	started, failed, redirected fragmentSet
+	started, failed, redirected protocol.FragmentSet
 }
 
 // ReadFragments returns whole fragments, copied or decoded, and verified against
@@ -55,9 +48,9 @@ func (t *Transfer) ReadFragments(ctx context.Context, stripe *protocol.Stripe, f
 	if err := stripe.Validate(); err != nil {
 		return nil, err
 	}
-	var required fragmentSet
+	var required protocol.FragmentSet
 	for _, index := range fragmentIndexes {
-		if index < 0 || index >= len(stripe.DiskIds) || required.has(index) {
+		if index < 0 || index >= len(stripe.DiskIds) || required.HasIndex(index) {
 			return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "fragment indexes are %v, expected distinct values below %d", fragmentIndexes, len(stripe.DiskIds))
 		}
 		required |= 1 << index
@@ -86,7 +79,7 @@ func ReleaseAll(buffers []*buffer.Buffer) {
 }
 
 func (t *Transfer) newReading(
-	ctx context.Context, stripe *protocol.Stripe, required fragmentSet, firstBlock, blockCount int,
+	ctx context.Context, stripe *protocol.Stripe, required protocol.FragmentSet, firstBlock, blockCount int,
 ) *reading {
 	r := &reading{
 		transfer: t, view: t.router.View(), stripe: stripe,
@@ -95,7 +88,7 @@ func (t *Transfer) newReading(
 	}
 	requestBytes := min(r.blockCount*checksum.BlockSize, r.stripe.FragmentSize()-r.firstBlock*checksum.BlockSize)
 	r.isTiered = t.getPickers().primary.IsTiered()
-	r.initialize(r.transfer.router.Pool(), r.selectTracker(), r.required.getCount(), requestBytes)
+	r.initialize(r.transfer.router.Pool(), r.selectTracker(), r.required.CountFragments(), requestBytes)
 	r.callLog = tracing.NewCallLog(ctx)
 	deadline, _ := ctx.Deadline()
 	r.deadline = cmp.Or(deadline, r.startedAt.Add(r.transfer.Timeout))
@@ -121,7 +114,7 @@ func (r *reading) readBlocks(ctx context.Context) ([]*buffer.Buffer, error) {
 	}
 	r.recordSuccess()
 	for index, blocks := range r.blocks {
-		if !r.required.has(index) {
+		if !r.required.HasIndex(index) {
 			blocks.Release()
 			r.blocks[index] = nil
 		}
@@ -133,12 +126,12 @@ func (r *reading) readBlocks(ctx context.Context) ([]*buffer.Buffer, error) {
 func (r *reading) run(ctx context.Context) error {
 	dataCount := int(r.stripe.DataFragmentCount)
 	for {
-		awaitedCount := min((r.required &^ r.received).getCount(), dataCount-r.received.getCount())
+		awaitedCount := min((r.required &^ r.received).CountFragments(), dataCount-r.received.CountFragments())
 		if awaitedCount <= 0 {
 			return nil
 		}
 		lost := r.failed &^ r.received
-		if r.required&lost != 0 && len(r.blocks)-lost.getCount() < dataCount {
+		if r.required&lost != 0 && len(r.blocks)-lost.CountFragments() < dataCount {
 			return r.describeFailures()
 		}
 		if err := r.checkDeadline(ctx, r.transfer.Timeout); err != nil {
@@ -153,7 +146,7 @@ func (r *reading) run(ctx context.Context) error {
 }
 
 // getExpected returns the fragments that are received, or whose request is in flight and not hedged.
-func (r *reading) getExpected() fragmentSet {
+func (r *reading) getExpected() protocol.FragmentSet {
 	expected := r.received
 	for _, read := range r.calls {
 		if read.isInFlight && !read.isHedged() {
@@ -164,8 +157,8 @@ func (r *reading) getExpected() fragmentSet {
 }
 
 // isSufficient reports whether fragments holds the required ones, or any k.
-func (r *reading) isSufficient(fragments fragmentSet) bool {
-	return r.required&^fragments == 0 || fragments.getCount() >= int(r.stripe.DataFragmentCount)
+func (r *reading) isSufficient(fragments protocol.FragmentSet) bool {
+	return r.required&^fragments == 0 || fragments.CountFragments() >= int(r.stripe.DataFragmentCount)
 }
 
 // startReads requests fragments, from the best sources first, until the expected ones are sufficient.
@@ -187,11 +180,11 @@ func (r *reading) startReads() {
 // hedgeStragglers stops expecting slow reads, so that other sources are asked.
 func (r *reading) hedgeStragglers() {
 	for _, straggler := range r.calls {
-		hasUnusedSource := (r.started | r.received).getCount() < len(r.blocks)
+		hasUnusedSource := (r.started | r.received).CountFragments() < len(r.blocks)
 		if !hasUnusedSource || !r.isStraggler(r.transfer, r.view, straggler) {
 			continue
 		}
-		addedCount := max(int(r.stripe.DataFragmentCount)-r.getExpected().getCount(), 0) + 1
+		addedCount := max(int(r.stripe.DataFragmentCount)-r.getExpected().CountFragments(), 0) + 1
 		isGranted := r.acquireBudget(addedCount)
 		if !isGranted {
 			return
@@ -210,7 +203,7 @@ func (r *reading) startRead(chosen source) {
 		diskID:         r.stripe.DiskIds[chosen.fragmentIndex],
 		fragmentID:     r.stripe.FragmentID(chosen.fragmentIndex),
 		cacheNode:      chosen.cacheNode,
-		allowsRedirect: r.copyCount == 1 && !r.redirected.has(chosen.fragmentIndex),
+		allowsRedirect: r.copyCount == 1 && !r.redirected.HasIndex(chosen.fragmentIndex),
 		hasAlternative: r.hasAlternative(chosen.fragmentIndex),
 	}
 	if read.cacheNode == nil {
@@ -299,7 +292,7 @@ func (r *reading) reportFragment(bad *call) {
 func (r *reading) decode() error {
 	var indexes []int
 	for index := range r.blocks {
-		if (r.required &^ r.received).has(index) {
+		if (r.required &^ r.received).HasIndex(index) {
 			indexes = append(indexes, index)
 		}
 	}

@@ -76,16 +76,16 @@ type source struct {
 // acceptsParity reports whether any k fragments cost the same requests as the required ones. For a bulk read that
 // counts only if it is hot, since decoding costs CPU time in proportion to its size.
 func (r *reading) acceptsParity() bool {
-	needsAllData := r.required.getCount() == int(r.stripe.DataFragmentCount)
+	needsAllData := r.required.CountFragments() == int(r.stripe.DataFragmentCount)
 	return r.isSpread && needsAllData && (r.stripe.Size <= bulkBytes || r.copyCount > 1)
 }
 
 // appendSources fills an empty slice with one source for each of candidates, the best one first.
 // If the read accepts parity, it prefers fast disks and servers, and otherwise picks at random.
-func (r *reading) appendSources(sources []source, candidates fragmentSet) []source {
+func (r *reading) appendSources(sources []source, candidates protocol.FragmentSet) []source {
 	acceptsParity := r.acceptsParity()
 	for index, diskID := range r.stripe.DiskIds {
-		if !candidates.has(index) {
+		if !candidates.HasIndex(index) {
 			continue
 		}
 		added := r.chooseSource(index)
@@ -93,7 +93,7 @@ func (r *reading) appendSources(sources []source, candidates fragmentSet) []sour
 		switch {
 		case acceptsParity:
 			added.cost += r.tracker.considerServer(nodeID) + r.computeDiskCost(index)
-		case !r.required.has(index):
+		case !r.required.HasIndex(index):
 			added.cost++
 		case added.health == slow:
 			r.tracker.considerServer(nodeID)
@@ -117,7 +117,7 @@ func (r *reading) chooseSource(fragmentIndex int) source {
 	if r.copyCount <= 1 || chosen.health == down {
 		return chosen
 	}
-	if !r.redirected.has(fragmentIndex) && rand.N(r.copyCount) == 0 {
+	if !r.redirected.HasIndex(fragmentIndex) && rand.N(r.copyCount) == 0 {
 		return chosen
 	}
 	cacheNode := r.caches.GetCache(r.stripe, fragmentIndex, rand.N(r.copyCount-1))

@@ -57,18 +57,12 @@ func (s s3Store) getName() string { return s.name }
 // start returns a successful response, whose body the caller closes.
 func (s s3Store) start(ctx context.Context, call s3Request) (*http.Response, error) {
 	target := *s.endpoints[rand.IntN(len(s.endpoints))]
-	target.Path = "/" + call.path
-	target.RawQuery = call.query.Encode()
-	request := &http.Request{Method: call.method, URL: &target, Host: target.Host, Header: call.header, ContentLength: call.size}
-	if request.Header == nil {
-		request.Header = http.Header{}
-	}
-	if call.size > 0 {
-		request.Body = io.NopCloser(call.body)
-	}
 	signingTime := s.wallClock()
 	isClientSkewed := time.Since(signingTime).Abs() > maxToleratedSkew
-	s.signer.Sign(request, sigv4.UnsignedPayload, signingTime)
+	request := s.signer.BuildRequest(target, sigv4.Request{
+		Method: call.method, Path: call.path, Query: call.query, Header: call.header,
+		Body: call.body, SizeBytes: call.size,
+	}, signingTime)
 	response, err := s.transport.RoundTrip(request.WithContext(ctx))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", client.ErrOutcomeUnknown, target.Host, err)
