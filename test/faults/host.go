@@ -19,6 +19,7 @@ const roleClient = "client"
 // host is a server or a client, with the faults that currently apply to it.
 type host struct {
 	config.Server
+	networkSeed uint64
 	// machine is nil for a client.
 	machine  machine
 	setRules func(rules) error
@@ -69,7 +70,7 @@ func (h *host) addRule(change func(*rules)) (remove func() error, err error) {
 	updateChanges := func(update func()) error {
 		return h.runExclusively(func() error {
 			update()
-			combined := rules{Links: map[string]netfault.Rule{}}
+			combined := rules{Links: map[string]netfault.Rule{}, NetworkSeed: h.networkSeed}
 			for _, apply := range h.changes {
 				(*apply)(&combined)
 			}

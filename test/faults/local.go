@@ -122,6 +122,9 @@ func (n *nemesis) startWorkload(ctx context.Context, options Options) (err error
 		injectors[name] = newInjector(nil)
 		n.hosts = append(n.hosts, newHost(config.Server{Name: name, Role: roleClient}, nil, injectors[name].setRules))
 	}
+	for index, added := range n.hosts {
+		added.networkSeed = (options.Seed << 16) + uint64(index)
+	}
 	clientNames := listClientNames(clientCount)
 	var secondKey admin.Key
 	if options.hasDirectClient() {

@@ -55,7 +55,9 @@ type cluster struct {
 
 // rules are the faults that one process injects into itself.
 type rules struct {
-	Links       map[string]netfault.Rule
+	Links map[string]netfault.Rule
+	// NetworkSeed seeds the draws for Links.
+	NetworkSeed uint64
 	Disk        diskfault.Rules
 	ClockOffset time.Duration
 	// IsLogBlocked makes the writes to the log of a real process wait.
@@ -85,6 +87,7 @@ func newInjector(onStep func(name string)) *injector {
 }
 
 func (i *injector) setRules(next rules) error {
+	i.links.SetSeed(next.NetworkSeed)
 	i.links.SetRules(next.Links)
 	i.disk.SetRules(next.Disk)
 	i.clockOffset.Store(int64(next.ClockOffset))

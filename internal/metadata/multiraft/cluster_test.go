@@ -2,8 +2,10 @@ package multiraft
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/simnet"
 )
 
 type testNode struct {
@@ -37,8 +40,11 @@ type networkFaults struct {
 	isBlocked func(fromID, toID protocol.NodeID, batch []byte) bool
 }
 
+var networkSeed = flag.Uint64("network-seed", 0, "seed of the test network; 0 draws one, which each test logs")
+
 // testCluster runs hosts on crashable memory file systems. It must be used inside synctest.
 type testCluster struct {
+	random     simnet.Random
 	t          *testing.T
 	nodes      []*testNode // node i+1
 	groupCount uint32
@@ -67,13 +73,13 @@ func (t testTransport) isBlocked(toID protocol.NodeID, batch []byte) bool {
 func (t testTransport) Send(nodeID protocol.NodeID, batch []byte) {
 	c, faults := t.cluster, t.cluster.faults.Load()
 	c.sentBytes.Add(int64(len(batch)))
-	if t.isBlocked(nodeID, batch) || rand.IntN(100) < faults.lossPercent {
+	if t.isBlocked(nodeID, batch) || t.cluster.random.IntN(100) < faults.lossPercent {
 		return
 	}
 	batch = bytes.Clone(batch)
-	for isDuplicated := true; isDuplicated; isDuplicated = rand.IntN(100) < faults.duplicatePercent {
+	for isDuplicated := true; isDuplicated; isDuplicated = t.cluster.random.IntN(100) < faults.duplicatePercent {
 		c.deliveries.Go(func() {
-			time.Sleep(networkDelay + rand.N(faults.maxJitter+1))
+			time.Sleep(networkDelay + t.cluster.random.DrawDuration(faults.maxJitter+1))
 			if host := c.getHost(nodeID); host != nil {
 				if err := host.Receive(batch); err != nil {
 					c.t.Errorf("node %d refused a batch: %v", nodeID, err)
@@ -90,7 +96,7 @@ func (t testTransport) IsReachable(nodeID protocol.NodeID) bool {
 func (t testTransport) SendSnapshotChunk(_ context.Context, nodeID protocol.NodeID, chunk []byte) error {
 	time.Sleep(networkDelay + t.cluster.faults.Load().chunkDelay)
 	host := t.cluster.getHost(nodeID)
-	if host == nil || t.isBlocked(nodeID, chunk) || rand.IntN(100) < t.cluster.faults.Load().lossPercent {
+	if host == nil || t.isBlocked(nodeID, chunk) || t.cluster.random.IntN(100) < t.cluster.faults.Load().lossPercent {
 		return errors.New("unreachable")
 	}
 	return host.ReceiveSnapshotChunk(chunk)
@@ -107,6 +113,9 @@ func makeReplicaIDs(nodeIDs ...protocol.NodeID) (replicaIDs []uint64) {
 // startCluster starts nodeCount nodes, of which the first voterCount host every group.
 func startCluster(t *testing.T, nodeCount, voterCount int, groupCount uint32) *testCluster {
 	c := &testCluster{t: t, groupCount: groupCount, acknowledged: map[protocol.GroupID]map[uint64]string{}, lastPosition: map[protocol.GroupID]uint64{}}
+	seed := cmp.Or(*networkSeed, rand.Uint64())
+	t.Logf("-network-seed %d", seed)
+	c.random = simnet.NewRandom(seed)
 	c.faults.Store(&networkFaults{})
 	var nodeIDs []protocol.NodeID
 	for i := range nodeCount {
@@ -125,7 +134,7 @@ func startCluster(t *testing.T, nodeCount, voterCount int, groupCount uint32) *t
 		}
 		require.NoError(t, host.BootstrapGroups(replicas))
 		c.startHost(nodeID, host)
-		time.Sleep(rand.N(tickInterval)) // Real hosts do not tick in phase.
+		time.Sleep(c.random.DrawDuration(tickInterval)) // Real hosts do not tick in phase.
 	}
 	c.waitForLeaders()
 	return c

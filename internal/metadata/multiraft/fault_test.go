@@ -74,7 +74,7 @@ func (node *testNode) stallLogWrites() {
 	}))
 }
 
-// runRandomFaults draws the faults from seed. Goroutine scheduling and the network are not seeded.
+// runRandomFaults draws the faults from seed. The network has its own seed, and goroutine scheduling has none.
 func runRandomFaults(t *testing.T, seed uint64, hasStalls bool) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	voterCount := 3 + 2*int(seed%2)

@@ -2,7 +2,6 @@ package netfault
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -78,11 +77,11 @@ func (c *connection) filterFrame(frame []byte, rule BatchRule) []byte {
 		frame = slices.Concat(frame[:payloadOffset], batch)
 		binary.BigEndian.PutUint32(frame[payloadLengthOffset:], uint32(len(batch)))
 	}
-	if rand.Float64() < rule.LossProbability {
+	if c.links.random.Float64() < rule.LossProbability {
 		return nil
 	}
-	if rand.Float64() < rule.ReorderProbability {
-		held := segment{data: frame, dueTime: time.Now().Add(rand.N(rule.MaxReorderDelay))}
+	if c.links.random.Float64() < rule.ReorderProbability {
+		held := segment{data: frame, dueTime: time.Now().Add(c.links.random.DrawDuration(rule.MaxReorderDelay))}
 		c.batchFilter.reordered = append(c.batchFilter.reordered, held)
 		return nil
 	}

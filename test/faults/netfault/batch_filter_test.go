@@ -1,6 +1,7 @@
 package netfault
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/testing/simnet"
 )
 
 const (
@@ -106,7 +108,7 @@ func TestStepOutageSkipsOtherSteps(t *testing.T) {
 func TestStepOutagesSpareOneRandomPeer(t *testing.T) {
 	sparedCounts := map[int]int{}
 	for range 1000 {
-		draw := newStepDraw(step{name: StepLeaveJoint}, BatchRule{})
+		draw := newStepDraw(step{name: StepLeaveJoint}, BatchRule{}, simnet.NewRandom(rand.Uint64()))
 		var sparedIndexes []int
 		for peerIndex := range movePeerCount {
 			isSelected := draw.selectNextPeer(2.0 / 3)

@@ -1,7 +1,6 @@
 package netfault
 
 import (
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -46,7 +45,7 @@ func (c *connection) Read(data []byte) (int, error) {
 	if !isOpen {
 		return 0, net.ErrClosed
 	}
-	if rule.LossProbability > 0 && rand.Float64() < rule.LossProbability {
+	if rule.LossProbability > 0 && c.links.random.Float64() < rule.LossProbability {
 		c.Close()
 		return 0, syscall.ECONNRESET
 	}
@@ -71,13 +70,13 @@ func (c *connection) waitForReceiveWindow(interval time.Duration) (isOpen bool) 
 
 func (c *connection) Write(data []byte) (int, error) {
 	rule := c.links.rules.Load().byAddress[c.address]
-	if rule.SendLossProbability > 0 && rand.Float64() < rule.SendLossProbability {
+	if rule.SendLossProbability > 0 && c.links.random.Float64() < rule.SendLossProbability {
 		// The write succeeds, as one into a socket buffer does.
 		c.Close()
 		return len(data), nil
 	}
 	sent := data
-	if duplicates := c.duplicator.observeSent(data, rule); len(duplicates) > 0 {
+	if duplicates := c.duplicator.observeSent(data, rule, c.links.random); len(duplicates) > 0 {
 		sent = slices.Concat(data, duplicates)
 	}
 	sent = c.filterSent(sent, rule.Batches)

@@ -3,10 +3,11 @@ package netfault
 import (
 	"encoding/binary"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/testing/simnet"
 )
 
 // The layout of docs/formats/wire.md.
@@ -91,16 +92,16 @@ type duplicator struct {
 }
 
 // observeSent returns the duplicates to send after data.
-func (d *duplicator) observeSent(data []byte, rule Rule) (frames []byte) {
+func (d *duplicator) observeSent(data []byte, rule Rule, random simnet.Random) (frames []byte) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.sent.scan(data, func(header []byte) {
 		d.copying = nil
 		kind := binary.BigEndian.Uint16(header)
-		if rule.DuplicateProbability == 0 || kind > kindOneWay || len(d.held) == maxHeldDuplicateCount || rand.Float64() >= rule.DuplicateProbability {
+		if rule.DuplicateProbability == 0 || kind > kindOneWay || len(d.held) == maxHeldDuplicateCount || random.Float64() >= rule.DuplicateProbability {
 			return
 		}
-		d.copying = &duplicate{frame: slices.Clone(header), dueTime: time.Now().Add(time.Duration(math.Pow(rand.Float64(), 4) * float64(rule.MaxDuplicateDelay)))}
+		d.copying = &duplicate{frame: slices.Clone(header), dueTime: time.Now().Add(time.Duration(math.Pow(random.Float64(), 4) * float64(rule.MaxDuplicateDelay)))}
 		if kind == kindRequest {
 			d.copying.awaitedCallID = binary.BigEndian.Uint64(header[callIDOffset:])
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/testing/simnet"
 )
 
 // Rule describes the faults between this process and one address.
@@ -45,15 +46,20 @@ type ruleSet struct {
 type Links struct {
 	rules   atomic.Pointer[ruleSet]
 	outages *stepOutages
+	random  simnet.Random
 }
 
 // NewLinks returns links without faults. While a rule has a StepOutageProbability, onStep
 // receives the name of each step of a configuration change that the process starts to replicate.
 func NewLinks(onStep func(name string)) *Links {
-	links := &Links{outages: newStepOutages(onStep)}
+	random := simnet.NewRandom(0)
+	links := &Links{outages: newStepOutages(onStep, random), random: random}
 	links.SetRules(nil)
 	return links
 }
+
+// SetSeed selects the sequence of losses, duplicates and delays, unless seed is the current one.
+func (l *Links) SetSeed(seed uint64) { l.random.SetSeed(seed) }
 
 // SetRules replaces every rule, for open connections too.
 func (l *Links) SetRules(byAddress map[string]Rule) {

@@ -2,10 +2,11 @@ package netfault
 
 import (
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/testing/simnet"
 )
 
 const (
@@ -42,18 +43,20 @@ const (
 // stepDraw holds the random values that the outages of one step share.
 type stepDraw struct {
 	step
+	random         simnet.Random
 	duration       time.Duration
 	partitionPhase phase
 	// quantile is uniform in [0, 1). It advances for each peer.
 	quantile float64
 }
 
-func newStepDraw(sent step, rule BatchRule) *stepDraw {
+func newStepDraw(sent step, rule BatchRule, random simnet.Random) *stepDraw {
 	return &stepDraw{
 		step:           sent,
-		duration:       drawDuration(sent.name, rule),
-		partitionPhase: []phase{phaseBeforeEntry, phaseAfterEntry}[rand.IntN(2)],
-		quantile:       rand.Float64(),
+		duration:       drawDuration(sent.name, rule, random),
+		random:         random,
+		partitionPhase: []phase{phaseBeforeEntry, phaseAfterEntry}[random.IntN(2)],
+		quantile:       random.Float64(),
 	}
 }
 
@@ -64,16 +67,16 @@ func (d *stepDraw) selectNextPeer(probability float64) bool {
 	return d.quantile < probability
 }
 
-func drawDuration(stepName string, rule BatchRule) time.Duration {
+func drawDuration(stepName string, rule BatchRule, random simnet.Random) time.Duration {
 	// Mostly, peers lag from the earlier steps when a long outage meets the last change of the quorum.
 	briefProbability := 0.75
 	if stepName == StepLeaveJoint {
 		briefProbability = 0.25
 	}
-	if (rule.OutageStepName == "") && (rand.Float64() < briefProbability) {
-		return minBriefOutage << rand.IntN(maxBriefDoublingCount+1)
+	if (rule.OutageStepName == "") && (random.Float64() < briefProbability) {
+		return minBriefOutage << random.IntN(maxBriefDoublingCount+1)
 	}
-	return minLongOutage + rand.N(MaxStepOutage-minLongOutage)
+	return minLongOutage + random.DrawDuration(MaxStepOutage-minLongOutage)
 }
 
 // getOutageProbability returns the chance that a step of stepName starts an outage of one link.
@@ -102,9 +105,9 @@ func (d *stepDraw) drawOutage(rule BatchRule) outage {
 		{phase: phaseAfterCommit},
 	}
 	switch {
-	case rand.IntN(8) == 0:
+	case d.random.IntN(8) == 0:
 		// Every combination of kinds and durations is possible.
-		duration = drawDuration(d.name, rule)
+		duration = drawDuration(d.name, rule, d.random)
 	case duration <= maxBriefOutage:
 		// The peer lags, and then receives several steps at once.
 		kinds = kinds[:1]
@@ -115,7 +118,7 @@ func (d *stepDraw) drawOutage(rule BatchRule) outage {
 		// The peers are left with different logs and commit indexes, for the loss of their leader.
 		kinds = kinds[:4]
 	}
-	drawn := kinds[rand.IntN(len(kinds))]
+	drawn := kinds[d.random.IntN(len(kinds))]
 	drawn.stepIndex = d.index
 	drawn.duration = duration
 	return drawn
@@ -154,6 +157,7 @@ type groupLink struct {
 // so together they form a random partition. It runs in the sender because steps are milliseconds apart.
 type stepOutages struct {
 	onStep func(name string)
+	random simnet.Random
 
 	mutex sync.Mutex
 	// lastSteps holds the draw of each group's newest step.
@@ -164,9 +168,10 @@ type stepOutages struct {
 	started      map[groupLink]outage
 }
 
-func newStepOutages(onStep func(name string)) *stepOutages {
+func newStepOutages(onStep func(name string), random simnet.Random) *stepOutages {
 	return &stepOutages{
 		onStep:       onStep,
+		random:       random,
 		lastSteps:    map[uint64]*stepDraw{},
 		drawnIndexes: map[groupLink]uint64{},
 		pending:      map[groupLink][]outage{},
@@ -199,7 +204,7 @@ func (s *stepOutages) filterBatch(address string, batch []byte, rule BatchRule) 
 func (s *stepOutages) drawOutageLocked(link groupLink, sent step, rule BatchRule) {
 	draw := s.lastSteps[link.groupID]
 	if (draw == nil) || (sent.index > draw.index) {
-		draw = newStepDraw(sent, rule)
+		draw = newStepDraw(sent, rule, s.random)
 		s.lastSteps[link.groupID] = draw
 		s.onStep(sent.name)
 	}
@@ -208,7 +213,7 @@ func (s *stepOutages) drawOutageLocked(link groupLink, sent step, rule BatchRule
 	}
 	s.drawnIndexes[link] = sent.index
 	if sent.index < draw.index {
-		draw = newStepDraw(sent, rule) // The other peers are past this step.
+		draw = newStepDraw(sent, rule, s.random) // The other peers are past this step.
 	}
 	isSelected := draw.selectNextPeer(rule.getOutageProbability(sent.name))
 	if isSelected {
