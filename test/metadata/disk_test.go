@@ -44,7 +44,7 @@ var damageCases = map[string]func(t *testing.T, node *simcluster.Node) func() *f
 	"corrupt record": func(t *testing.T, node *simcluster.Node) func() *filesystem.Memory {
 		return func() *filesystem.Memory {
 			fileSystem := node.GetFileSystem().Clone()
-			require.NoError(t, filesystem.ReplaceFile(fileSystem, simcluster.DataDirectory+"/store/membership", []byte("damaged contents")))
+			require.NoError(t, filesystem.ReplaceFile(fileSystem, simcluster.DataDirectory+"/store/membership.json", []byte("damaged contents")))
 			return fileSystem
 		}
 	},

@@ -8,54 +8,64 @@ import (
 	"hash/crc32"
 	"io/fs"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/base/statefile"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-// A state file holds fileMagic, formatVersion (1 byte), the cluster ID's length (uvarint), the cluster ID,
-// a protobuf message, and the CRC-32C of all that; see docs/formats/control.md.
-const (
-	fileMagic     = "CPSA"
-	formatVersion = 1
-)
+const formatVersion = 2
 
-var errCorruptFile = errors.New("the file is corrupt")
-
-func computeChecksum(data []byte) uint32 {
-	return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
+// fileContents is the value of a state file; see docs/formats/control.md.
+type fileContents struct {
+	ClusterID string `json:"cluster_id"`
+	// Message is a protobuf message.
+	Message []byte `json:"message"`
 }
 
 func encodeFile(clusterID string, message rpc.Message) ([]byte, error) {
-	data := binary.AppendUvarint(append([]byte(fileMagic), formatVersion), uint64(len(clusterID)))
-	data = append(data, clusterID...)
-	data = append(data, make([]byte, message.SizeVT())...)
-	if _, err := message.MarshalToSizedBufferVT(data); err != nil {
+	encoded := make([]byte, message.SizeVT())
+	_, err := message.MarshalToSizedBufferVT(encoded)
+	if err != nil {
 		return nil, err
 	}
-	return binary.LittleEndian.AppendUint32(data, computeChecksum(data)), nil
+	return statefile.Encode(formatVersion, fileContents{clusterID, encoded})
 }
 
-// decodeFile returns errCorruptFile for damage, and another error for an intact file of another version or cluster.
-func decodeFile(data []byte, clusterID string, message rpc.Message) error {
+// decodeVersion1 reads the encoding of v0.1.0 and v0.2.0.
+func decodeVersion1(data []byte) (fileContents, error) {
+	const prefix = "CPSA\x01"
 	checksumOffset := len(data) - crc32.Size
-	if checksumOffset <= len(fileMagic) || !bytes.HasPrefix(data, []byte(fileMagic)) ||
-		computeChecksum(data[:checksumOffset]) != binary.LittleEndian.Uint32(data[checksumOffset:]) {
-		return errCorruptFile
+	if (checksumOffset < len(prefix)) || !bytes.HasPrefix(data, []byte(prefix)) {
+		return fileContents{}, statefile.ErrCorrupt
 	}
-	if version := data[len(fileMagic)]; version != formatVersion {
-		return fmt.Errorf("the file has format version %d, expected %d", version, formatVersion)
+	checksum := crc32.Checksum(data[:checksumOffset], crc32.MakeTable(crc32.Castagnoli))
+	body := data[len(prefix):checksumOffset]
+	clusterID, messageOffset := protowire.ConsumeString(body)
+	if (messageOffset < 0) || (checksum != binary.LittleEndian.Uint32(data[checksumOffset:])) {
+		return fileContents{}, statefile.ErrCorrupt
 	}
-	body := data[len(fileMagic)+1 : checksumOffset]
-	idLength, varintSize := binary.Uvarint(body)
-	if varintSize <= 0 || idLength > uint64(len(body)-varintSize) {
-		return errCorruptFile
+	return fileContents{clusterID, body[messageOffset:]}, nil
+}
+
+// decodeFile returns statefile.ErrCorrupt for damage, and another error for a file of another version or cluster.
+func decodeFile(data []byte, clusterID string, message rpc.Message) error {
+	var contents fileContents
+	err := statefile.Decode(data, formatVersion, &contents)
+	if errors.Is(err, statefile.ErrCorrupt) {
+		contents, err = decodeVersion1(data)
 	}
-	body = body[varintSize:]
-	if storedID := string(body[:idLength]); storedID != clusterID {
-		return fmt.Errorf("the directory belongs to cluster %.80q, but this node is configured for cluster %q", storedID, clusterID)
+	if err != nil {
+		return err
 	}
-	if message.UnmarshalVT(body[idLength:]) != nil {
-		return errCorruptFile
+	if contents.ClusterID != clusterID {
+		return fmt.Errorf("the directory belongs to cluster %.80q, but this node is configured for cluster %q",
+			contents.ClusterID, clusterID)
+	}
+	err = message.UnmarshalVT(contents.Message)
+	if err != nil {
+		return statefile.ErrCorrupt
 	}
 	return nil
 }
@@ -70,7 +80,7 @@ func (a *Agent) loadFile(name string, message rpc.Message) (bool, error) {
 	if err == nil {
 		err = decodeFile(data, a.options.ClusterID, message)
 	}
-	if errors.Is(err, errCorruptFile) {
+	if errors.Is(err, statefile.ErrCorrupt) {
 		a.options.Logger.Warn("discarding a corrupt state file", "path", path)
 		return false, nil
 	}

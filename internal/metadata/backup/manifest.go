@@ -1,8 +1,6 @@
 package backup
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
-	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+	"github.com/curlew-genomics/cpstore/internal/base/statefile"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -97,14 +95,6 @@ func (m Manifest) validate() error {
 	return nil
 }
 
-// manifestEnvelope is the content of manifestFileName.
-type manifestEnvelope struct {
-	FormatVersion int `json:"format_version"`
-	// Checksum is the CRC-32C of Manifest without white space.
-	Checksum uint32          `json:"checksum"`
-	Manifest json.RawMessage `json:"manifest"`
-}
-
 func readManifest(fileSystem vfs.FS, directory string) (Manifest, error) {
 	path := fileSystem.PathJoin(directory, manifestFileName)
 	contents, err := filesystem.ReadFile(fileSystem, path)
@@ -119,38 +109,19 @@ func readManifest(fileSystem vfs.FS, directory string) (Manifest, error) {
 }
 
 func decodeManifest(contents []byte) (Manifest, error) {
-	var envelope manifestEnvelope
-	err := json.Unmarshal(contents, &envelope)
-	if err != nil {
-		return Manifest{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	if envelope.FormatVersion != formatVersion {
-		return Manifest{}, fmt.Errorf("format_version is %d, expected %d", envelope.FormatVersion, formatVersion)
-	}
-	var compacted bytes.Buffer
-	err = json.Compact(&compacted, envelope.Manifest)
-	if (err != nil) || (codec.ComputeChecksum(0, compacted.Bytes()) != envelope.Checksum) {
-		return Manifest{}, fmt.Errorf("%w: checksum mismatch", ErrCorrupt)
-	}
 	var manifest Manifest
-	err = json.Unmarshal(envelope.Manifest, &manifest)
-	if err != nil {
+	err := statefile.Decode(contents, formatVersion, &manifest)
+	if errors.Is(err, statefile.ErrCorrupt) {
 		return Manifest{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	if err != nil {
+		return Manifest{}, err
 	}
 	return manifest, manifest.validate()
 }
 
 func writeManifest(fileSystem vfs.FS, directory string, manifest Manifest) error {
-	encoded, err := json.Marshal(manifest)
-	if err != nil {
-		return err
-	}
-	checksum := codec.ComputeChecksum(0, encoded)
-	contents, err := json.Marshal(manifestEnvelope{FormatVersion: formatVersion, Checksum: checksum, Manifest: encoded})
-	if err != nil {
-		return err
-	}
-	return filesystem.ReplaceFile(fileSystem, fileSystem.PathJoin(directory, manifestFileName), append(contents, '\n'))
+	return statefile.Write(fileSystem, fileSystem.PathJoin(directory, manifestFileName), formatVersion, manifest)
 }
 
 func formatGroupName(groupID protocol.GroupID) string {

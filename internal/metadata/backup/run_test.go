@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/base/statefile"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/config"
@@ -208,8 +209,10 @@ func TestUnusableDirectoryIsRefusedAndUnchanged(t *testing.T) {
 			}
 		}
 		for expectedText, prepare := range map[string]func(){
-			"format_version is 2, expected 1": editManifest(`"format_version":1`, `"format_version":2`),
-			"checksum mismatch":               editManifest(`"shard_count":2`, `"shard_count":3`),
+			"format version 2, expected 1": func() {
+				require.NoError(t, statefile.Write(f.fileSystem, path.Join(directory, "backup.json"), 2, backup.Manifest{}))
+			},
+			"checksum mismatch": editManifest(`"shard_count":2`, `"shard_count":3`),
 			"but no backup.json": func() {
 				require.NoError(t, f.fileSystem.Remove(path.Join(directory, "backup.json")))
 			},

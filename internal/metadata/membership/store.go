@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/base/statefile"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -18,8 +19,10 @@ const (
 	storeDirectoryName      = "store"
 	quarantineDirectoryName = "quarantine"
 	raftDirectoryName       = "raft"
-	recordFileName          = "membership"
-	recordFormatVersion     = 1
+	recordFileName          = "membership.json"
+	recordFormatVersion     = 2
+	// version1FileName is read until the record is next saved.
+	version1FileName = "membership"
 )
 
 func (m *Member) joinPath(names ...string) string {
@@ -105,12 +108,22 @@ func (m *Member) replaceStore(cause error) error {
 	return m.openStore()
 }
 
+// recordContents is the value of the state file.
+type recordContents struct {
+	// Message is a protocol.MembershipRecord.
+	Message []byte `json:"message"`
+}
+
 // readRecord returns nil if the store has no record.
 func readRecord(fileSystem vfs.FS, storePath string) (*protocol.MembershipRecord, error) {
 	contents, err := filesystem.ReadFile(fileSystem, fileSystem.PathJoin(storePath, recordFileName))
 	if errors.Is(err, fs.ErrNotExist) {
+		contents, err = filesystem.ReadFile(fileSystem, fileSystem.PathJoin(storePath, version1FileName))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return nil, err
 	}
 	return decodeRecord(contents)
@@ -133,6 +146,9 @@ func writeRecord(fileSystem vfs.FS, storePath string, record *protocol.Membershi
 	if err == nil {
 		err = filesystem.ReplaceFile(fileSystem, fileSystem.PathJoin(storePath, recordFileName), contents)
 	}
+	if err == nil {
+		err = fileSystem.RemoveAll(fileSystem.PathJoin(storePath, version1FileName))
+	}
 	if err != nil {
 		return fmt.Errorf("save the %s file: %w", recordFileName, err)
 	}
@@ -141,20 +157,37 @@ func writeRecord(fileSystem vfs.FS, storePath string, record *protocol.Membershi
 
 func encodeRecord(record *protocol.MembershipRecord) ([]byte, error) {
 	message, err := record.MarshalVT()
-	contents := append([]byte{recordFormatVersion}, message...)
-	return binary.BigEndian.AppendUint32(contents, crc32.ChecksumIEEE(contents)), err
+	if err != nil {
+		return nil, err
+	}
+	return statefile.Encode(recordFormatVersion, recordContents{message})
 }
 
-func decodeRecord(contents []byte) (*protocol.MembershipRecord, error) {
-	checksumOffset := len(contents) - crc32.Size
-	if checksumOffset < 1 || crc32.ChecksumIEEE(contents[:checksumOffset]) != binary.BigEndian.Uint32(contents[checksumOffset:]) {
+// decodeVersion1 reads the encoding of v0.1.0 and v0.2.0.
+func decodeVersion1(data []byte) (recordContents, error) {
+	checksumOffset := len(data) - crc32.Size
+	if (checksumOffset < 1) || (data[0] != 1) ||
+		(crc32.ChecksumIEEE(data[:checksumOffset]) != binary.BigEndian.Uint32(data[checksumOffset:])) {
+		return recordContents{}, statefile.ErrCorrupt
+	}
+	return recordContents{data[1:checksumOffset]}, nil
+}
+
+func decodeRecord(data []byte) (*protocol.MembershipRecord, error) {
+	var contents recordContents
+	err := statefile.Decode(data, recordFormatVersion, &contents)
+	if errors.Is(err, statefile.ErrCorrupt) {
+		contents, err = decodeVersion1(data)
+	}
+	if errors.Is(err, statefile.ErrCorrupt) {
 		return nil, fmt.Errorf("%w: its %s file fails its checksum", errUnusableStore, recordFileName)
 	}
-	if contents[0] != recordFormatVersion {
-		return nil, fmt.Errorf("the %s file has format version %d, expected %d", recordFileName, contents[0], recordFormatVersion)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", recordFileName, err)
 	}
 	record := new(protocol.MembershipRecord)
-	if err := record.UnmarshalVT(contents[1:checksumOffset]); err != nil {
+	err = record.UnmarshalVT(contents.Message)
+	if err != nil {
 		return nil, fmt.Errorf("%w: its %s file is malformed: %w", errUnusableStore, recordFileName, err)
 	}
 	return record, nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/internal/base/statefile"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -32,13 +33,15 @@ func TestRecordDamageIsDetected(t *testing.T) {
 }
 
 func TestRecordOfUnknownVersionIsRefusedWithoutQuarantine(t *testing.T) {
-	_, err := decodeRecord(appendChecksum([]byte{recordFormatVersion + 1}))
-	require.ErrorContains(t, err, "format version 2")
+	contents, err := statefile.Encode(3, recordContents{})
+	require.NoError(t, err)
+	_, err = decodeRecord(contents)
+	require.ErrorContains(t, err, "format version 3")
 	require.False(t, isUnusable(err))
 }
 
 func FuzzDecodeRecord(f *testing.F) {
-	f.Add([]byte{recordFormatVersion, 0x12, 0x02, 0x08, 0x01})
+	f.Add([]byte{1, 0x12, 0x02, 0x08, 0x01})
 	f.Fuzz(func(t *testing.T, body []byte) {
 		record, err := decodeRecord(appendChecksum(body))
 		if err != nil {

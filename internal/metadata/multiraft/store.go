@@ -1,9 +1,6 @@
 package multiraft
 
 import (
-	"crypto/rand"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,72 +19,22 @@ import (
 var ErrCorrupt = raftlog.ErrCorrupt
 
 const (
-	storeFormatVersion = 1
-
 	// L0 is compacted at compactedSublevelCount sublevels. Each flush adds one, since it spans all groups.
 	compactedSublevelCount = 8
 	// A table is compacted early if tombstones fill this share of its blocks, as after a mass deletion. Queue rows put
 	// nearly every flushed table above Pebble's default of 0.1, which rewrote the base level after each flush.
 	maxTombstoneBlockRatio = 0.75
 
-	identityFileName      = "store.json"
 	logDirectoryName      = "log"
 	stateDirectoryName    = "state"
 	snapshotDirectoryName = "snapshots"
 )
-
-type identity struct {
-	FormatVersion int    `json:"format_version"`
-	ClusterID     string `json:"cluster_id"`
-	StoreID       uint64 `json:"store_id,string"`
-}
-
-func newRandomID() uint64 {
-	var random [8]byte
-	rand.Read(random[:])
-	return max(binary.LittleEndian.Uint64(random[:]), 1)
-}
 
 func (h *Host) getPath(name string) string { return h.options.FS.PathJoin(h.options.Directory, name) }
 
 func (h *Host) hasFile(name string) bool {
 	_, err := h.options.FS.Stat(h.getPath(name))
 	return !errors.Is(err, fs.ErrNotExist)
-}
-
-// loadIdentity returns the store ID, and creates one in a new directory.
-func (h *Host) loadIdentity() (uint64, error) {
-	data, err := filesystem.ReadFile(h.options.FS, h.getPath(identityFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		if h.hasFile(logDirectoryName) || h.hasFile(stateDirectoryName) {
-			return 0, fmt.Errorf("%w: %s is missing", ErrCorrupt, identityFileName)
-		}
-		return h.createIdentity()
-	} else if err != nil {
-		return 0, err
-	}
-	var stored identity
-	switch err := json.Unmarshal(data, &stored); {
-	case err != nil:
-		return 0, fmt.Errorf("%w: %s: %w", ErrCorrupt, identityFileName, err)
-	case stored.FormatVersion != storeFormatVersion:
-		return 0, fmt.Errorf("format version is %d, expected %d", stored.FormatVersion, storeFormatVersion)
-	case stored.ClusterID != h.options.ClusterID:
-		return 0, fmt.Errorf("cluster ID is %q, expected %q", stored.ClusterID, h.options.ClusterID)
-	}
-	return stored.StoreID, nil
-}
-
-func (h *Host) createIdentity() (uint64, error) {
-	created := identity{storeFormatVersion, h.options.ClusterID, newRandomID()}
-	if err := filesystem.CreateDirectory(h.options.FS, h.options.Directory); err != nil {
-		return 0, err
-	}
-	encoded, err := json.Marshal(created)
-	if err != nil {
-		return 0, err
-	}
-	return created.StoreID, filesystem.ReplaceFile(h.options.FS, h.getPath(identityFileName), encoded)
 }
 
 // openLog opens the log. A new store gets its first frame before its database,

@@ -156,7 +156,8 @@ func TestOpenRefusesDamagedStore(t *testing.T) {
 		{remove("log"), "the Raft log is empty", true},
 		{remove("state"), "has applied index 1", true},
 		{writeIdentity("{"), "store.json", true},
-		{writeIdentity(`{"format_version":2}`), "format version is 2", false},
+		{writeIdentity(`{"format_version":2}`), "checksum mismatch", true},
+		{writeIdentity(`{"format_version":3}`), "format version 3", false},
 		{writeIdentity(`{"format_version":1,"cluster_id":"other"}`), `cluster ID is "other"`, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {

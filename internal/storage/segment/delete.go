@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/base/statefile"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -139,6 +140,11 @@ func (l *deleteLog) rotate(firstKeptNumber uint32) []uint32 {
 	return obsolete
 }
 
+// removedLogs is the value of the CHECKPOINT file.
+type removedLogs struct {
+	LastNumber uint32 `json:"last_removed_log"`
+}
+
 // removeDeleteLogs removes logs that a checkpoint covers. It first records the last of them outside
 // the index, because Pebble takes a corrupt manifest for a torn one and opens at an earlier checkpoint.
 func (s *Store) removeDeleteLogs(numbers []uint32) error {
@@ -146,7 +152,8 @@ func (s *Store) removeDeleteLogs(numbers []uint32) error {
 		return nil
 	}
 	err := s.runChange(func() error {
-		return filesystem.ReplaceFile(s.options.FS, s.joinPath(checkpointName), fmt.Appendln(nil, numbers[len(numbers)-1]))
+		removed := removedLogs{LastNumber: numbers[len(numbers)-1]}
+		return statefile.Write(s.options.FS, s.joinPath(checkpointName), stateFileVersion, removed)
 	})
 	for _, number := range numbers {
 		if err == nil {
@@ -157,8 +164,13 @@ func (s *Store) removeDeleteLogs(numbers []uint32) error {
 }
 
 // readRemovedLogNumber returns what removeDeleteLogs recorded, or 0 if that is missing or malformed.
-func (s *Store) readRemovedLogNumber() (number uint32) {
+func (s *Store) readRemovedLogNumber() uint32 {
 	contents, _ := filesystem.ReadFile(s.options.FS, s.joinPath(checkpointName))
-	_, _ = fmt.Sscan(string(contents), &number)
-	return number
+	var removed removedLogs
+	err := statefile.Decode(contents, stateFileVersion, &removed)
+	if err != nil {
+		// v0.1.0 and v0.2.0 write the number alone.
+		_, _ = fmt.Sscan(string(contents), &removed.LastNumber)
+	}
+	return removed.LastNumber
 }

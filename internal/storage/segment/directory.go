@@ -3,18 +3,14 @@ package segment
 import (
 	"crypto/rand"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/base/statefile"
 )
-
-const formatVersion = 1
 
 // Names in a store's directory.
 const (
@@ -33,35 +29,6 @@ const (
 	// legacyReserveName is the reserve file that v0.1.0 and v0.2.0 create whenever they open the store.
 	legacyReserveName = "BALLAST"
 )
-
-// identity is the contents of the FORMAT file.
-type identity struct {
-	FormatVersion int    `json:"format_version"`
-	ClusterID     string `json:"cluster_id"`
-	StoreID       uint64 `json:"store_id"`
-	// Salt seeds the header checksums. It never leaves the disk, so that no fragment's data can pass for a header.
-	Salt     uint64 `json:"salt"`
-	Checksum uint64 `json:"checksum"`
-}
-
-func (i identity) computeChecksum() uint64 {
-	return xxh3.HashString(fmt.Sprintf("%d %s %d %d", i.FormatVersion, i.ClusterID, i.StoreID, i.Salt))
-}
-
-func parseIdentity(contents []byte, clusterID string) (identity, error) {
-	var parsed identity
-	switch err := json.Unmarshal(contents, &parsed); {
-	case err != nil:
-		return parsed, fmt.Errorf("%s is corrupt: %w", formatName, err)
-	case parsed.FormatVersion != formatVersion:
-		return parsed, fmt.Errorf("the directory has format version %d, and this program supports version %d", parsed.FormatVersion, formatVersion)
-	case parsed.Checksum != parsed.computeChecksum():
-		return parsed, fmt.Errorf("%s is corrupt: checksum mismatch", formatName)
-	case parsed.ClusterID != clusterID:
-		return parsed, fmt.Errorf("the directory belongs to cluster %q, not to cluster %q", parsed.ClusterID, clusterID)
-	}
-	return parsed, nil
-}
 
 func (s *Store) joinPath(elements ...string) string {
 	return s.options.FS.PathJoin(append([]string{s.options.Directory}, elements...)...)
@@ -139,13 +106,11 @@ func (s *Store) formatDirectory() ([]byte, error) {
 	var random [16]byte
 	rand.Read(random[:])
 	created := identity{
-		FormatVersion: formatVersion,
-		ClusterID:     s.options.ClusterID,
-		StoreID:       max(binary.LittleEndian.Uint64(random[:]), 1),
-		Salt:          binary.LittleEndian.Uint64(random[8:]),
+		ClusterID: s.options.ClusterID,
+		StoreID:   max(binary.LittleEndian.Uint64(random[:]), 1),
+		Salt:      binary.LittleEndian.Uint64(random[8:]),
 	}
-	created.Checksum = created.computeChecksum()
-	contents, err := json.Marshal(created)
+	contents, err := statefile.Encode(stateFileVersion, created)
 	if err != nil {
 		return nil, err
 	}

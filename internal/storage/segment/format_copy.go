@@ -1,19 +1,18 @@
 package segment
 
 import (
-	"encoding/json"
 	"errors"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/base/statefile"
 )
 
 // No header can be verified without the salt in FORMAT, so a copy keeps one flipped bit from losing the disk.
 
 // isIdentityIntact reports whether contents have a valid checksum, whatever their version and cluster.
 func isIdentityIntact(contents []byte) bool {
-	var parsed identity
-	err := json.Unmarshal(contents, &parsed)
-	return err == nil && parsed.Checksum == parsed.computeChecksum()
+	_, err := decodeIdentity(contents)
+	return !errors.Is(err, statefile.ErrCorrupt)
 }
 
 // loadIdentity parses the contents of FORMAT or, if they are corrupt, its copy. It then makes both files equal.
@@ -56,9 +55,5 @@ func (s *Store) scrubFormatFile(name string) error {
 		return err
 	}
 	s.options.Logger.Warn("restoring a corrupt file", "name", name)
-	contents, err = json.Marshal(s.identity)
-	if err != nil {
-		return err
-	}
-	return filesystem.ReplaceFile(s.options.FS, path, contents)
+	return statefile.Write(s.options.FS, path, stateFileVersion, s.identity)
 }

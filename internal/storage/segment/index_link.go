@@ -2,38 +2,51 @@ package segment
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/base/statefile"
 )
 
 // An index is local, in the store's directory, or external, on another device. Either device may be lost, or be
 // replaced by an old copy, without the other. So a store accepts an external index only at a checkpoint that its
 // link file names. A local index takes precedence over the link, which makes each move atomic.
 
-const indexLinkVersion = 1
-
 // indexLink is the contents of the link file.
 type indexLink struct {
-	Version   int    `json:"version"`
 	Directory string `json:"directory"`
 	// CheckpointIDs holds the latest checkpoint that was begun, and the one before it.
 	CheckpointIDs []uint64 `json:"checkpoint_ids"`
 }
 
+func decodeIndexLink(contents []byte) (indexLink, error) {
+	var stored struct {
+		indexLink
+		// Version is 1 in the encoding of v0.2.0, which has no checksum.
+		Version int `json:"version"`
+	}
+	err := json.Unmarshal(contents, &stored)
+	if (err != nil) || (stored.Version != 1) {
+		err = statefile.Decode(contents, stateFileVersion, &stored)
+	}
+	return stored.indexLink, err
+}
+
 // readIndexLink returns a nil link if it is missing or damaged, or names a parent that Options.ListIndexParents lacks.
 func (s *Store) readIndexLink() (*indexLink, IndexParent, error) {
-	var link indexLink
 	contents, _ := filesystem.ReadFile(s.options.FS, s.joinPath(indexLinkName))
-	isIntact := json.Unmarshal(contents, &link) == nil
-	if isIntact && (link.Version > indexLinkVersion) {
-		return nil, IndexParent{}, fmt.Errorf("%s has version %d, and this program supports versions up to %d",
-			indexLinkName, link.Version, indexLinkVersion)
+	link, err := decodeIndexLink(contents)
+	if errors.Is(err, statefile.ErrCorrupt) {
+		return nil, IndexParent{}, nil
+	}
+	if err != nil {
+		return nil, IndexParent{}, fmt.Errorf("%s: %w", indexLinkName, err)
 	}
 	for _, parent := range s.options.ListIndexParents() {
 		path := parent.FS.PathJoin(parent.Directory, formatIndexName(s.ID()), indexDirectory)
-		if isIntact && (link.Directory == path) {
+		if link.Directory == path {
 			return &link, parent, nil
 		}
 	}
@@ -54,14 +67,11 @@ func (s *Store) writeIndexLink(location *indexLocation, frozen checkpoint) error
 	if (location.kind != kindExternal) || s.options.IsReadOnly {
 		return nil
 	}
-	contents, err := json.Marshal(indexLink{
-		Version: indexLinkVersion, Directory: location.joinPath(indexDirectory),
+	link := indexLink{
+		Directory:     location.joinPath(indexDirectory),
 		CheckpointIDs: []uint64{frozen.previousID, frozen.state.CheckpointID},
-	})
-	if err != nil {
-		return err
 	}
-	return filesystem.ReplaceFile(s.options.FS, s.joinPath(indexLinkName), contents)
+	return statefile.Write(s.options.FS, s.joinPath(indexLinkName), stateFileVersion, link)
 }
 
 func (s *Store) removeIndexLink() error {

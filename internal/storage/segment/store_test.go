@@ -60,7 +60,7 @@ func TestOpenRefusesForeignDirectories(t *testing.T) {
 		}
 	}
 	for expected, damage := range map[string]func(*filesystem.Memory) error{
-		"format version 2":  editFormat(`"format_version":1`, `"format_version":2`),
+		"format version 3":  editFormat(`"format_version":2`, `"format_version":3`),
 		"checksum mismatch": editFormat(testClusterID+`"`, `other"`),
 		"FORMAT is corrupt": editFormat(`{`, ``),
 		"no FORMAT file":    func(memory *filesystem.Memory) error { return memory.Remove(formatPath) },
