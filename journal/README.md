@@ -65,6 +65,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [An index by disk, and audits by digest](disk-index.md)
 - [Replaced disks and corrected labels](disk-replacement.md)
 - [Refusing and cancelling drains](drain-cancellation.md)
+- [Backing up the metadata](backup.md)
 - [Losing a metadata majority](majority-loss.md)
 - [Online recovery, and the cost of five replicas](online-recovery.md)
 - [Running beside the previous release only](previous-release-only.md)
