@@ -88,8 +88,21 @@ A share of time, as on hard disks, was rejected by calculation: a rebuild that w
 - Below revision 1, the audit of a reopened disk was repeated without end, since only the log recorded its completion.
 - The rebalancer refilled flash that demotion emptied, if other files used part of it.
 
+## Rebalancing
+
+A rebalance scanned each shard twice per cycle: once for its exact bytes on each disk, and once for the moves. The index has no sizes.
+
+| Source of the amounts | Verdict |
+|---|---|
+| Counting each disk's entries | Still proportional to the shard, and wrong if sizes vary |
+| Byte counters per disk in the shard | 11 more updates per commit, and a migration |
+| **The map's sizes, divided by the shard count** | No reads. The sizes are within 2% or 256 KiB |
+
+- A shard's share of a disk's excess can be smaller than a fragment, so the remainder passes to the server's next shard.
+- A source counts a moved fragment for one more read lease. Lengthening the whole cycle for that delayed the first move to an added
+  server, so only a shard that has moved something waits.
+
 ## Open
 
-- A rebalance scans each shard twice per cycle, since the index has no sizes. It backs off only when it finds no move.
 - Demoting an 8+3 stripe writes 44 change rows, and a server compacts about 25,000 a second at most. Demotion that stays above
   about 570 stripes a second per metadata server therefore outruns the compaction, by calculation, and slows its own scans.
