@@ -37,8 +37,6 @@ type segmentUsage struct {
 // index maps fragment IDs to entries. Changes collect in memory and reach
 // Pebble only at a checkpoint, so the write path performs no Pebble write.
 type index struct {
-	// oldestDeadSpaceTime is nil without dead space. Only the maintainer writes it.
-	oldestDeadSpaceTime atomic.Pointer[time.Time]
 
 	store *Store
 	// database is replaced by a move, with one that has the same rows.

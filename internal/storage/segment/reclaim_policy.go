@@ -41,7 +41,7 @@ func (m *maintainer) addDeadSpace(dead location, logNumber uint32) *deadSpace {
 	if pending == nil {
 		pending = &deadSpace{createdAt: time.Now(), logNumber: logNumber}
 		m.deadSpace[dead.segmentID] = pending
-		m.store.index.oldestDeadSpaceTime.CompareAndSwap(nil, &pending.createdAt)
+		m.store.oldestDeadSpaceTime.CompareAndSwap(nil, &pending.createdAt)
 	}
 	pending.locations = append(pending.locations, dead)
 	pending.totalBytes += uint64(dead.size)
@@ -53,7 +53,7 @@ func (m *maintainer) addDeadSpace(dead location, logNumber uint32) *deadSpace {
 func (m *maintainer) removeDeadSpace(segmentID uint32) {
 	removed := m.deadSpace[segmentID]
 	delete(m.deadSpace, segmentID)
-	if (removed == nil) || (m.store.index.oldestDeadSpaceTime.Load() != &removed.createdAt) {
+	if (removed == nil) || (m.store.oldestDeadSpaceTime.Load() != &removed.createdAt) {
 		return
 	}
 	var oldestTime *time.Time
@@ -62,12 +62,12 @@ func (m *maintainer) removeDeadSpace(segmentID uint32) {
 			oldestTime = &pending.createdAt
 		}
 	}
-	m.store.index.oldestDeadSpaceTime.Store(oldestTime)
+	m.store.oldestDeadSpaceTime.Store(oldestTime)
 }
 
 // GetDeadSpaceAge returns the time since the earliest delete whose hole is not punched yet, or 0.
 func (s *Store) GetDeadSpaceAge() time.Duration {
-	oldestTime := s.index.oldestDeadSpaceTime.Load()
+	oldestTime := s.oldestDeadSpaceTime.Load()
 	if oldestTime == nil {
 		return 0
 	}

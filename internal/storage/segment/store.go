@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 	"syscall"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
@@ -79,6 +80,8 @@ type Store struct {
 	readAheadMutex  sync.Mutex
 	activeSyncCount atomic.Int32
 	corruptIDs      corruptSet
+	// oldestDeadSpaceTime is nil without dead space. Only the maintainer writes it.
+	oldestDeadSpaceTime atomic.Pointer[time.Time]
 	// uncheckedSegmentIDs is the remainder of the current pass of CheckFiles.
 	uncheckedSegmentIDs []uint32
 
