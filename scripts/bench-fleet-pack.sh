@@ -77,7 +77,8 @@ print_inventory() {
 assign_roles >"$directory/machines"
 print_inventory >"$directory/inventory.toml"
 echo "$base_port" >"$directory/base-port"
-cp "$(dirname "$0")/bench-fleet.sh" "$directory"
+cp "$(dirname "$0")"/bench-{fleet,growth}.sh "$directory"
+cp "${GROWTH:-bin/growth}" "$directory/growth"
 cp "${NETFLOOR:-bin/netfloor}" "$directory/netfloor"
 for build in "$@"; do
 	[[ $build =~ ^[a-z0-9-]+= ]] || exit_with_error "build is '$build', expected a lower-case BUILD_NAME=BINARY"

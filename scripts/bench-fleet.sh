@@ -10,6 +10,7 @@ exit_with_usage() {
 		usage: $0 MACHINE_INDEX DATA_DIRECTORY OUTPUT_DIRECTORY COMMAND, with one of the commands
 		  probe | start BUILD | restart | stop | reset | results | profile LABEL SECONDS
 		  floor|peak|s3|late-commits|contention|bench LABEL [FLAG...]
+		  fill FIRST_RUN RUN_COUNT [FLAG...] | growth RUN_COUNT SERVER_POSITION
 		  alternate ROUND_COUNT BUILD,BUILD... peak|s3|late-commits|contention|bench LABEL [FLAG...]
 	END
 	exit 2
@@ -236,6 +237,9 @@ alternate_builds() {
 	return "$status"
 }
 
+# shellcheck source=scripts/bench-growth.sh
+source "$fleet_directory/bench-growth.sh"
+
 run_command() {
 	case $1 in
 	probe) probe_links ;;
@@ -258,6 +262,8 @@ run_command() {
 	late-commits) run_command peak "$2" --late-commit-delays 10s,15s,30s "${@:3}" ;;
 	contention) run_bench "$2" --workload contention --key-per-client "${@:3}" ;;
 	alternate) alternate_builds "${@:2}" ;;
+	fill) fill_cluster "${@:2}" ;;
+	growth) measure_growth "$2" "$3" ;;
 	profile) save_profile "$2" "$3" ;;
 	results) [[ $generator_index != 0 ]] || cat "$output_directory/results.txt" ;;
 	*) exit_with_usage ;;
