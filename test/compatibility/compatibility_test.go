@@ -21,6 +21,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/config/inventory"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 // The released fixtures depend on these constants, on phase, on startCluster and on generateContent.
@@ -135,10 +136,11 @@ func verifyFixture(t *testing.T, archive []byte) {
 
 	// The garbage of the unflushed phase is reclaimed, and nothing else.
 	time.Sleep(readLease * 3)
+	waitUntilIndexed(t, cluster)
 	result, err := admin.CheckCluster(t.Context(), cluster.NewRouter("reader"), admin.CheckOptions{VerifyData: true})
 	require.NoError(t, err)
 	require.EqualValues(t, objectCount, result.ObjectCount)
-	require.Zero(t, result.DegradedStripeCount+result.UnreadableObjectCount)
+	require.Zero(t, result.DegradedStripeCount+result.UnreadableObjectCount+result.IndexMismatchCount)
 	status, err = cluster.GetStatus()
 	require.NoError(t, err)
 	require.Zero(t, status.Repair.RepairedFragmentCount)
@@ -165,6 +167,20 @@ func verifyUsageAndUndelete(t *testing.T, store *client.Client, bucket string) {
 		verifyContent(t, store, bucket, entry.Key)
 	}
 	require.Equal(t, listed, counted)
+}
+
+// waitUntilIndexed waits for a digest, which a shard computes only from its index by disk. v0.1.0 wrote none.
+func waitUntilIndexed(t *testing.T, cluster *simcluster.Cluster) {
+	for range 60 {
+		time.Sleep(time.Minute)
+		for _, node := range cluster.ListNodes(config.RoleMetadata) {
+			const name = "cpstore_metadata_repair_digested_fragments_total"
+			if testutil.ReadMetric(t, node.GetRunning().Metrics(), name) > 0 {
+				return
+			}
+		}
+	}
+	require.Fail(t, "no shard has computed a digest within an hour")
 }
 
 func verifyPhase(t *testing.T, cluster *simcluster.Cluster, expected phase) {

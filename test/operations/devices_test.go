@@ -29,6 +29,8 @@ const (
 	loopNodeName = "storage-1"
 )
 
+var fileSystemTypes = []string{"ext4", "xfs"}
+
 // loopDisk is a file system in an image file, with the directory of one disk.
 type loopDisk struct {
 	*deployment
@@ -156,7 +158,7 @@ func (l *loopDisk) corruptBelowPageCache() {
 // runOnLoopDisks runs test under load, on each file system, with two loop disks in one storage server.
 func runOnLoopDisks(t *testing.T, test func(fileSystemType string, first, second *loopDisk, running *load)) {
 	t.Parallel()
-	for _, fileSystemType := range []string{"ext4", "xfs"} {
+	for _, fileSystemType := range fileSystemTypes {
 		t.Run(fileSystemType, func(t *testing.T) {
 			d := newDeployment(t)
 			d.addDisk(loopNodeName)
