@@ -163,7 +163,9 @@ func (s *incomingSnapshot) writeRow(key, value []byte) error {
 			return err
 		}
 		s.paths = append(s.paths, path)
-		s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), h.databaseOptions.MakeWriterOptions(0, h.db.TableFormat()))
+		// The tables are ingested into the last level, where no compaction would compress them.
+		writerOptions := h.databaseOptions.MakeWriterOptions(len(h.databaseOptions.Levels)-1, h.db.TableFormat())
+		s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), writerOptions)
 	}
 	if err := s.writer.Set(key, value); err != nil || s.writer.Raw().EstimatedSize() < uint64(h.options.Sizes.MemTableBytes) {
 		return err

@@ -32,3 +32,19 @@ func TestSlowSnapshotsAreSentOnce(t *testing.T) {
 		c.requireConvergence(1, 2, 3)
 	})
 }
+
+func TestReceivedSnapshotIsCompressed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entryCount, entryBytes = 64, 100_000
+		c := startCluster(t, 3, 3, 1)
+		c.moveLeaders(1)
+		c.crash(3)
+		c.commitEntries(entryCount, entryBytes)
+		time.Sleep(2 * flushDelay)
+		receiver := c.restart(3)
+		c.requireConvergence(1, 2, 3)
+		ingestedBytes := receiver.DB().Metrics().Total().TableBytesIngested
+		require.Positive(t, ingestedBytes)
+		require.Less(t, ingestedBytes, uint64(entryCount*entryBytes/4))
+	})
+}
