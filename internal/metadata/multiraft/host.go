@@ -93,7 +93,7 @@ func Open(options Options) (*Host, error) {
 	}
 	// Metrics are registered last, so the caller can retry a failed Open with the same Registerer.
 	h.metrics = newMetrics(options.Registerer)
-	for range min(max(runtime.NumCPU()/2, 2), 8) {
+	for range min(max(runtime.NumCPU(), 2), 8) {
 		worker := &applier{host: h, wake: make(chan struct{}, 1)}
 		h.loop.appliers = append(h.loop.appliers, worker)
 		h.tasks.Go(worker.run)
