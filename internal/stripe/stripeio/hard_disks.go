@@ -1,6 +1,9 @@
 package stripeio
 
-import "github.com/curlew-genomics/cpstore/internal/cluster/placement"
+import (
+	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
 
 // In a cluster with flash and hard disks, a small read prefers flash, then idle hard disks, and then those with the
 // shortest queues. A busy hard disk answers the first request with its queue length. See journal/disk-classes.md.
@@ -8,14 +11,22 @@ import "github.com/curlew-genomics/cpstore/internal/cluster/placement"
 // hardDiskCost exceeds the other parts of a source's cost together.
 const hardDiskCost = 8
 
+func (r *reading) getClass(fragmentIndex int) protocol.DiskClass {
+	return r.view.Disk(r.stripe.DiskIds[fragmentIndex]).GetClass()
+}
+
 func (r *reading) isOnHardDisk(fragmentIndex int) bool {
-	return r.isTiered && r.view.Disk(r.stripe.DiskIds[fragmentIndex]).GetClass() == placement.HardDisk
+	return r.isTiered && (r.getClass(fragmentIndex) == placement.HardDisk)
 }
 
 // selectTracker keeps the latencies of hard disks apart, since next to flash each of them would count as a straggler.
-func (r *reading) selectTracker() *tracker {
+func (r *reading) selectTracker(requestBytes int) *tracker {
 	for fragmentIndex := range r.stripe.DiskIds {
-		if r.required.HasIndex(fragmentIndex) && r.isOnHardDisk(fragmentIndex) {
+		switch {
+		case !r.required.HasIndex(fragmentIndex):
+		case (requestBytes > bulkBytes) && (r.getClass(fragmentIndex) == placement.HardDisk):
+			return &r.transfer.bulkHardDiskReads
+		case r.isOnHardDisk(fragmentIndex):
 			return &r.transfer.hardDiskReads
 		}
 	}
