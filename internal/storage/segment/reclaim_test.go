@@ -86,7 +86,8 @@ func TestReadRacingReclamation(t *testing.T) {
 					padding := newFragments(5, 100<<10)
 					writeEach(t, store, append([]Fragment{target}, padding...)...)
 					requirePresence(t, store, true, target)
-					// The hook runs between the read's lookup and its I/O.
+					// With the store idle, the hook first runs between the read's lookup and its I/O.
+					synctest.Wait()
 					memory.SetFaultHook(func(filesystem.Operation, string) error {
 						memory.SetFaultHook(nil)
 						if isCompaction {
