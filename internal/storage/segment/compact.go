@@ -24,12 +24,17 @@ const (
 	moveWindowBytes = 2 << 20
 )
 
+// estimateCopyBytes returns the size of a copy of the live fragments, with a page each for padding and headers.
+func (u segmentUsage) estimateCopyBytes() int64 {
+	return int64(u.storedBytes + u.fragmentCount*pageSize)
+}
+
 // findSparseSegment returns the mostly dead sealed segment that has been unchanged for longest.
 func (x *index) findSparseSegment() (segmentID uint32, changedAt time.Time, isFound bool) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	for candidateID, usage := range x.segments {
-		isSparse := usage.fragmentCount > 0 && int64(usage.storedBytes+usage.fragmentCount*pageSize)*compactionRatio < getOffset(usage.endPage)
+		isSparse := (usage.fragmentCount > 0) && (usage.estimateCopyBytes()*compactionRatio < getOffset(usage.endPage))
 		if isSparse && x.isSealedLocked(candidateID) && (!isFound || usage.changedAt.Before(changedAt)) {
 			segmentID, changedAt, isFound = candidateID, usage.changedAt, true
 		}
@@ -42,9 +47,10 @@ func (x *index) isCopyCheaper(segmentID uint32, deadCopyCount int) bool {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	usage := x.segments[segmentID]
-	holeCount := min(uint64(deadCopyCount), usage.fragmentCount+1)
-	return x.isSealedLocked(segmentID) && usage.storedBytes < holeCount*holeCostBytes &&
-		int64(usage.storedBytes)*maxCopyRatio < getOffset(usage.endPage)
+	holeCount := min(int64(deadCopyCount), int64(usage.fragmentCount)+1)
+	copyBytes := usage.estimateCopyBytes()
+	return x.isSealedLocked(segmentID) && (copyBytes < holeCount*holeCostBytes) &&
+		(copyBytes*maxCopyRatio < getOffset(usage.endPage))
 }
 
 // postponeCompaction keeps a segment that cannot be emptied from blocking the others.

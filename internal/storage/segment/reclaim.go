@@ -5,10 +5,14 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/base/invariants"
 )
+
+// punchBatchCount dead copies are punched between two checks of a deadline.
+const punchBatchCount = 256
 
 // pageRange is the pages [start, end) of a segment.
 type pageRange struct{ start, end uint32 }
@@ -34,6 +38,32 @@ func (m *maintainer) reclaimSegment(segmentID uint32) error {
 	return nil
 }
 
+// reclaimSegmentUntil is reclaimSegment, but leaves the rest of the dead space pending once deadline has passed.
+// A segment can need tens of thousands of holes, and no checkpoint starts meanwhile, which eventually stops all writes.
+func (m *maintainer) reclaimSegmentUntil(segmentID uint32, deadline time.Time) error {
+	pending := m.deadSpace[segmentID]
+	sortByDataPage(pending.locations)
+	for (len(pending.locations) > punchBatchCount) && !m.store.index.isRemovable(segmentID) {
+		batch := pending.locations[:punchBatchCount]
+		err := m.unlinkOrPunch(segmentID, batch)
+		if err != nil {
+			return err
+		}
+		pending.locations = pending.locations[punchBatchCount:]
+		for _, punched := range batch {
+			pending.totalBytes -= uint64(punched.size)
+		}
+		if time.Now().After(deadline) {
+			return nil
+		}
+	}
+	return m.reclaimSegment(segmentID)
+}
+
+func sortByDataPage(locations []location) {
+	slices.SortFunc(locations, func(a, b location) int { return cmp.Compare(a.dataPage, b.dataPage) })
+}
+
 func (m *maintainer) unlinkOrPunch(segmentID uint32, deadCopies []location) error {
 	s := m.store
 	if (s.Err() != nil) || s.options.IsReadOnly {
@@ -50,7 +80,7 @@ func (m *maintainer) unlinkOrPunch(segmentID uint32, deadCopies []location) erro
 		}
 		return err
 	}
-	slices.SortFunc(deadCopies, func(a, b location) int { return cmp.Compare(a.dataPage, b.dataPage) })
+	sortByDataPage(deadCopies)
 	holes, err := m.planHoles(deadCopies)
 	if err != nil {
 		return ignoreNotExist(err)

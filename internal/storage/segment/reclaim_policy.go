@@ -26,7 +26,7 @@ const (
 // deadSpace is the dead copies in one segment that have not been punched.
 type deadSpace struct {
 	locations []location
-	// deletedBytes is the part of totalBytes that was deleted, as opposed to moved or torn.
+	// totalBytes is the size of locations. deletedBytes omits moved and torn copies, and includes punched batches.
 	totalBytes, deletedBytes uint64
 	createdAt                time.Time
 	// logNumber is the first delete log from which recovery derives this dead space. That log
@@ -96,9 +96,9 @@ func (m *maintainer) reclaimNow(isSelected func(*deadSpace) bool) error {
 }
 
 // reclaimDueDeadSpace makes one pass, oldest dead space first. After reclaimDelay it
-// gives way to deletes, and sets reclaimTimer to continue at once.
+// yields to deletes and checkpoints, and sets reclaimTimer to continue at once.
 func (m *maintainer) reclaimDueDeadSpace() error {
-	passStart := time.Now()
+	deadline := time.Now().Add(reclaimDelay)
 	if err := m.reclaimNow(func(*deadSpace) bool { return false }); err != nil {
 		return err
 	}
@@ -112,10 +112,6 @@ func (m *maintainer) reclaimDueDeadSpace() error {
 	}
 	for _, segmentID := range slices.SortedFunc(maps.Keys(m.deadSpace), oldestFirst) {
 		pending, start := m.deadSpace[segmentID], time.Now()
-		if start.Sub(passStart) > reclaimDelay {
-			m.reclaimTimer = time.After(0)
-			break
-		}
 		// The credit lets a pass punch several segments before the duty limit applies.
 		if m.store.isHardDisk() || m.punchDebtEnd.Sub(start) > reclaimDelay {
 			isLarge := pending.totalBytes >= largeDeadSpaceBytes*uint64(len(pending.locations))
@@ -130,11 +126,16 @@ func (m *maintainer) reclaimDueDeadSpace() error {
 			}
 		}
 		totalBytes -= min(totalBytes, pending.totalBytes)
-		if err := m.reclaimSegment(segmentID); err != nil {
+		err := m.reclaimSegmentUntil(segmentID, deadline)
+		if err != nil {
 			return err
 		}
 		debt := max(m.punchDebtEnd.Sub(start), 0) + time.Since(start)*punchDutyRatio
 		m.punchDebtEnd = start.Add(min(debt, maxDeadSpaceAge))
+		if time.Now().After(deadline) {
+			m.reclaimTimer = time.After(0)
+			break
+		}
 	}
 	m.scheduleCompaction()
 	return nil

@@ -77,6 +77,49 @@ func TestSlowPunchingDefersSmallDeadSpace(t *testing.T) {
 	})
 }
 
+func TestSegmentWithManyHolesDelaysNoCheckpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const holeCount, punchTime = 5 * punchBatchCount, 50 * time.Millisecond
+		memory := filesystem.NewMemory()
+		options := newOptions(memory)
+		options.SegmentBytes = 64 << 20
+		store, err := Open(options)
+		require.NoError(t, err)
+		defer store.Close()
+		fragments := newFragments(2*holeCount, 64)
+		writeEach(t, store, fragments...)
+		var deleted []Fragment
+		for pair := range slices.Chunk(fragments, 2) {
+			deleted = append(deleted, pair[1])
+		}
+		memory.SetFaultHook(func(operation filesystem.Operation, _ string) error {
+			if operation == filesystem.OperationPunch {
+				time.Sleep(punchTime)
+			}
+			return nil
+		})
+		require.NoError(t, store.Delete(listIDs(deleted...)))
+		time.Sleep(checkpointDelay + 2*punchBatchCount*punchTime)
+		hasChanges, _, _ := store.index.getBacklog()
+		require.False(t, hasChanges)
+
+		time.Sleep(holeCount * punchTime)
+		require.Zero(t, store.GetStats().UnreclaimedBytes)
+		require.Equal(t, countLiveBytes(t, store), getSegmentBytes(memory))
+	})
+}
+
+func TestSegmentOfTinyFragmentsIsCopiedOnlyIfFewOfItsPagesAreLive(t *testing.T) {
+	runWithStore(t, func(t *testing.T, _ *filesystem.Memory, store *Store) {
+		// A segment holds 32 of these, each with its header.
+		fragments := newFragments(40, 64)
+		writeEach(t, store, fragments...)
+		require.False(t, store.index.isCopyCheaper(1, 4))
+		require.NoError(t, store.Delete(listIDs(fragments[:28]...)))
+		require.True(t, store.index.isCopyCheaper(1, 28))
+	})
+}
+
 func TestReadRacingReclamation(t *testing.T) {
 	for name, isCompaction := range map[string]bool{"delete": false, "compaction": true} {
 		for readerName, isCached := range map[string]bool{"Read": false, "ReadCached": true} {
