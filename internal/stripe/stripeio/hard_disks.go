@@ -11,6 +11,12 @@ import (
 // hardDiskCost exceeds the other parts of a source's cost together.
 const hardDiskCost = 8
 
+// IsOnHardDisks reports whether a read of all data fragments of stripe chooses among hard disks by their queues.
+func (t *Transfer) IsOnHardDisks(stripe *protocol.Stripe) bool {
+	current := t.getPickers()
+	return current.primary.IsTiered() && (current.view.Disk(stripe.DiskIds[0]).GetClass() == placement.HardDisk)
+}
+
 func (r *reading) getClass(fragmentIndex int) protocol.DiskClass {
 	return r.view.Disk(r.stripe.DiskIds[fragmentIndex]).GetClass()
 }
@@ -37,7 +43,12 @@ func (r *reading) computeDiskCost(fragmentIndex int) float64 {
 	if !r.isOnHardDisk(fragmentIndex) {
 		return 0
 	}
-	return hardDiskCost * float64(1+r.getQueueLength(fragmentIndex))
+	cost := hardDiskCost * float64(1+r.getQueueLength(fragmentIndex))
+	if (r.requestBytes > bulkBytes) && (r.copyCount <= 1) && !r.required.HasIndex(fragmentIndex) {
+		// Among equal queues, a bulk read avoids decoding.
+		cost += hardDiskCost / 2
+	}
+	return cost
 }
 
 // getQueueLength returns what the fragment's disk has reported during this read, or 0.
