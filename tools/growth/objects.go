@@ -76,7 +76,11 @@ func (f *filler) putObjects(ctx context.Context, clientConfig client.Config) err
 	if (err != nil) && !errors.Is(err, client.ErrBucketExists) {
 		return err
 	}
-	firstIndex := f.firstRun*objectsPerRun + f.generatorIndex
+	// A generator has the same keys whatever firstRun is, so each can resume by itself.
+	firstIndex := f.firstRun * objectsPerRun
+	for firstIndex%f.generatorCount != f.generatorIndex {
+		firstIndex++
+	}
 	putCount := (f.runCount*objectsPerRun - firstIndex + f.generatorCount - 1) / f.generatorCount
 	return runConcurrently(ctx, putCount, f.concurrency, func(ctx context.Context, putIndex int) error {
 		index := firstIndex + putIndex*f.generatorCount
@@ -100,8 +104,9 @@ type reader struct {
 }
 
 func (r *reader) measureReads(ctx context.Context, clientConfig client.Config) (err error) {
-	if r.runCount < 1 {
-		return fmt.Errorf("--runs is %d, expected at least 1", r.runCount)
+	const minRunCount = client.MaxPageSize/filesPerRun + 1
+	if r.runCount < minRunCount {
+		return fmt.Errorf("--runs is %d, expected at least %d", r.runCount, minRunCount)
 	}
 	r.store, err = client.New(clientConfig)
 	if err != nil {
@@ -148,8 +153,10 @@ func (r *reader) formatSortedKey(rank int) string {
 	return formatKey(run*objectsPerRun + instrument*filesPerRun + rank%filesPerRun)
 }
 
+// listPage lists keys of one instrument.
 func (r *reader) listPage(ctx context.Context) error {
-	rank := rand.IntN(r.runCount*objectsPerRun - client.MaxPageSize)
+	keysPerInstrument := r.runCount * filesPerRun
+	rank := rand.IntN(instrumentCount)*keysPerInstrument + rand.IntN(keysPerInstrument-client.MaxPageSize)
 	options := client.ListOptions{StartAfter: r.formatSortedKey(rank)}
 	page, err := r.store.ListPage(ctx, bucketName, options)
 	if err != nil {
