@@ -13,6 +13,13 @@ var errTooManyProposals = protocol.Errorf(protocol.Code_OVERLOADED,
 
 var errLogBacklog = protocol.Errorf(protocol.Code_OVERLOADED, "more than %d bytes wait for this server's Raft log", maxUnsealedBytes)
 
+// maxLeaderApplyBacklog bounds the committed entries that a new proposal waits for. A proposal that times out frees its
+// slot but is still applied, so without this bound, retries can keep every later proposal waiting beyond its timeout.
+const maxLeaderApplyBacklog = 1 << 13
+
+var errApplyBacklog = protocol.Errorf(protocol.Code_OVERLOADED,
+	"more than %d committed entries of the group wait to be applied", maxLeaderApplyBacklog)
+
 type proposal struct {
 	group       *group
 	data        []byte
@@ -86,6 +93,10 @@ func (l *eventLoop) proposeQueued(g *group) bool {
 	}
 	if l.log.UnsealedBytes() > maxUnsealedBytes {
 		l.rejectQueuedProposals(g, errLogBacklog)
+		return false
+	}
+	if g.log.HardState().Commit > g.appliedIndex.Load()+maxLeaderApplyBacklog {
+		l.rejectQueuedProposals(g, errApplyBacklog)
 		return false
 	}
 	storage, entries := make([]raftpb.Entry, len(g.queuedProposals)), make([]*raftpb.Entry, len(g.queuedProposals))
