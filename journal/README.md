@@ -63,6 +63,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Placing leaders and replicas by load](placement-by-load.md)
 - [Finding and ordering repairs](repair.md)
 - [An index by disk, and audits by digest](disk-index.md)
+- [A cluster with 100 million objects](hundred-million.md)
 - [Replaced disks and corrected labels](disk-replacement.md)
 - [Refusing and cancelling drains](drain-cancellation.md)
 - [Backing up the metadata](backup.md)

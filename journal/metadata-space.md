@@ -48,7 +48,8 @@ exhausted a 25 MiB reserve within two minutes, and then deletes and reads failed
 | At most 8 aborted ranges of issue times, merging the closest (built) | Constant space. Times from a wrong clock form their own range. |
 
 With the ranges alone, the same load left 21 of 25 MiB after two minutes. The client's memory of a refusal lasts one second, and
-spares the stagings in between. Ranges are used only while the disks are full: a range also aborts the
+spares the stagings in between: 500 refused puts in a row left 3 fragments with it, and 1,500 without.
+Ranges are used only while the disks are full: a range also aborts the
 other pending attempts in it, which a client with a slow clock could otherwise cause at any time.
 
 Resolves and deletes of absent keys also add a row and free nothing. They are refused once half of the slack is gone. Deletes of

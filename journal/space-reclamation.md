@@ -95,4 +95,5 @@ times its wait, but repaid at most one second, so the debt grew without bound an
 
 Capping the debt is not enough: the scrubber would hold it at the cap forever. Those operations now add only the debt that they wait for.
 Punching then has a third of the time, but each punch also waits behind the reads: 40 punches of 8 s would take 16 minutes. So garbage that is
-4 minutes old ignores the share. The gauge counted only unconfirmed fragments, and now also covers deleted ones that take space.
+4 minutes old ignores the share. In simulation those holes are done after 508 s, and after 1,300 s without that rule.
+The gauge counted only unconfirmed fragments, and now also covers deleted ones that take space.
