@@ -3,12 +3,10 @@ package client
 import (
 	"context"
 	"io"
-	"math"
 	"slices"
 	"sync"
 
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
-	"github.com/curlew-genomics/cpstore/internal/stripe/erasure"
 	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
 )
 
@@ -34,10 +32,8 @@ type stream struct {
 	// mutex guards the buffers, which Close may discard at any time.
 	mutex sync.Mutex
 	// pieces holds the verified bytes that are next in line.
-	pieces []*buffer.Buffer
-	// reservedBytes is the reservation of pieces, if they exceed baseTransferBytes.
-	reservedBytes int
-	prefetches    []*prefetch
+	pieces     []*buffer.Buffer
+	prefetches []*prefetch
 }
 
 // prefetch is a read that runs on its own goroutine.
@@ -71,12 +67,6 @@ func (s *stream) discardBuffers() {
 		s.reader.client.memory.release(discarded.reservedBytes)
 	}
 	s.pieces, s.prefetches = nil, nil
-	s.releaseReservationLocked()
-}
-
-func (s *stream) releaseReservationLocked() {
-	s.reader.client.memory.release(s.reservedBytes)
-	s.reservedBytes = 0
 }
 
 func (s *stream) read(destination []byte) (int, error) {
@@ -131,9 +121,6 @@ func (s *stream) returnPiece(piece *buffer.Buffer, consumedCount int) {
 	case len(piece.Bytes) == 0:
 		piece.Release()
 		s.pieces = s.pieces[1:]
-		if len(s.pieces) == 0 {
-			s.releaseReservationLocked()
-		}
 	default:
 		s.pieces[0] = piece
 	}
@@ -198,11 +185,11 @@ func (s *stream) startPrefetches(awaitedCount int) error {
 		if err != nil || !s.startPrefetch(read, awaitedCount) {
 			return err
 		}
+		s.plannedOffset += int64(read.extent.Length)
 	}
 	return nil
 }
 
-// startPrefetch advances plannedOffset if it returns true.
 func (s *stream) startPrefetch(read plannedRead, awaitedCount int) bool {
 	r := s.reader
 	s.mutex.Lock()
@@ -211,18 +198,12 @@ func (s *stream) startPrefetch(read plannedRead, awaitedCount int) bool {
 		return false
 	}
 	started := &prefetch{done: make(chan struct{})}
-	switch {
-	case s.prefersWholeStripe(read) && r.client.memory.tryReserve(int(read.stripe.Size), false):
-		started.reservedBytes = int(read.stripe.Size)
-		read.extent = erasure.PlanExtent(read.stripe, 0, int(read.stripe.Size), math.MaxInt32)
 	// One read ahead of the consumer needs no reservation.
-	case len(s.prefetches) > awaitedCount:
-		started.reservedBytes = read.extent.Length
-		if !r.client.memory.tryReserve(started.reservedBytes, false) {
+	if len(s.prefetches) > awaitedCount {
+		if started.reservedBytes = read.extent.Length; !r.client.memory.tryReserve(started.reservedBytes, false) {
 			return false
 		}
 	}
-	s.plannedOffset += int64(read.extent.Length)
 	var ctx context.Context
 	ctx, started.cancel = context.WithCancel(r.ctx)
 	s.prefetches = append(s.prefetches, started)
@@ -241,14 +222,6 @@ func (s *stream) startPrefetch(read plannedRead, awaitedCount int) bool {
 	return true
 }
 
-// prefersWholeStripe reports whether read begins a stripe on hard disks that the stream needs in full. One read of
-// that stripe can use the k disks with the shortest queues. The first stripe is exempt, so that its first bytes
-// arrive early. See journal/disk-classes.md.
-func (s *stream) prefersWholeStripe(read plannedRead) bool {
-	isWhole := (read.offset == int64(read.stripe.Offset)) && (read.offset+int64(read.stripe.Size) <= s.end)
-	return isWhole && (read.offset > s.start) && s.reader.client.transfer.IsOnHardDisks(read.stripe)
-}
-
 func (s *stream) awaitPrefetch() ([]*buffer.Buffer, error) {
 	s.mutex.Lock()
 	if len(s.prefetches) == 0 {
@@ -264,9 +237,6 @@ func (s *stream) awaitPrefetch() ([]*buffer.Buffer, error) {
 		return nil, ErrClosed
 	}
 	s.prefetches = slices.Delete(s.prefetches, 0, 1)
-	s.reservedBytes += awaited.reservedBytes
-	if s.reservedBytes <= baseTransferBytes {
-		s.releaseReservationLocked()
-	}
+	s.reader.client.memory.release(awaited.reservedBytes)
 	return awaited.pieces, awaited.err
 }

@@ -53,6 +53,26 @@ it submits the read on a miss, on the connection's goroutine. `cachestat` now pr
 Fragmentation from large holes was suspected of limiting large gets. Deferring those holes left them at 1,060 MiB/s. The disks read
 1,150 MiB/s at 95% use; the 8% that reach no client are probably hedged reads and evicted readahead.
 
+## Large gets stay at 64%
+
+One seek per 4 MiB allows 76% of the bandwidth, and the target is 70%, or 1,155 MiB/s. The disks read at 73% while they are busy, but are
+idle for 11 to 14% of the time: a reader needs its data fragments in order, so the readers gather at the disk with the longest queue.
+Hedges, and reads around a server that counts as slow, added 6% of requests. Each costs 8 reads, and each of those reads 4 MiB ahead.
+
+These are exploratory runs of 22 or 30 s on a shared machine, and differ by about 3% without a change.
+
+| Variant | Gets, MiB/s |
+|---|---|
+| Unchanged | 1,040, 1,053 |
+| No hedges at all | 1,115 |
+| No hedge before 1 s (commit "Hedge a bulk read of a hard disk only after a second") | 1,052, 1,026 |
+| That delay or 2 s, and a read-ahead that grows by 8 or 32 times the delivered bytes, not 2 | 1,135, 1,082, 1,119 |
+| The server reads ahead only from the requested block on | 752, with 48% more requests |
+| One read of each later stripe from the 8 shortest queues (commit "Read whole stripes from the hard disks with the shortest queues") | 918, 782, 775, on a busier machine, where the third row had its 1,026 |
+
+None reaches the target, so none stays. The delay alone gains nothing, and makes a read wait a second for a dead server. Whole stripes should
+have used the idle disks without extra reads; why they lost is not known.
+
 ## The commit and delete delays
 
 `bin/harddisks --hard-disks 2 --flash-size 0 --evict 0 -- --workload peak --keys 200 --rate 150 --clients 16 --warmup 5s --duration 15s`,

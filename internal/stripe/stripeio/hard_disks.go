@@ -1,9 +1,6 @@
 package stripeio
 
-import (
-	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
-	"github.com/curlew-genomics/cpstore/internal/protocol"
-)
+import "github.com/curlew-genomics/cpstore/internal/cluster/placement"
 
 // In a cluster with flash and hard disks, a small read prefers flash, then idle hard disks, and then those with the
 // shortest queues. A busy hard disk answers the first request with its queue length. See journal/disk-classes.md.
@@ -11,28 +8,14 @@ import (
 // hardDiskCost exceeds the other parts of a source's cost together.
 const hardDiskCost = 8
 
-// IsOnHardDisks reports whether a read of all data fragments of stripe chooses among hard disks by their queues.
-func (t *Transfer) IsOnHardDisks(stripe *protocol.Stripe) bool {
-	current := t.getPickers()
-	return current.primary.IsTiered() && (current.view.Disk(stripe.DiskIds[0]).GetClass() == placement.HardDisk)
-}
-
-func (r *reading) getClass(fragmentIndex int) protocol.DiskClass {
-	return r.view.Disk(r.stripe.DiskIds[fragmentIndex]).GetClass()
-}
-
 func (r *reading) isOnHardDisk(fragmentIndex int) bool {
-	return r.isTiered && (r.getClass(fragmentIndex) == placement.HardDisk)
+	return r.isTiered && r.view.Disk(r.stripe.DiskIds[fragmentIndex]).GetClass() == placement.HardDisk
 }
 
 // selectTracker keeps the latencies of hard disks apart, since next to flash each of them would count as a straggler.
-func (r *reading) selectTracker(requestBytes int) *tracker {
+func (r *reading) selectTracker() *tracker {
 	for fragmentIndex := range r.stripe.DiskIds {
-		switch {
-		case !r.required.HasIndex(fragmentIndex):
-		case (requestBytes > bulkBytes) && (r.getClass(fragmentIndex) == placement.HardDisk):
-			return &r.transfer.bulkHardDiskReads
-		case r.isOnHardDisk(fragmentIndex):
+		if r.required.HasIndex(fragmentIndex) && r.isOnHardDisk(fragmentIndex) {
 			return &r.transfer.hardDiskReads
 		}
 	}
@@ -43,12 +26,7 @@ func (r *reading) computeDiskCost(fragmentIndex int) float64 {
 	if !r.isOnHardDisk(fragmentIndex) {
 		return 0
 	}
-	cost := hardDiskCost * float64(1+r.getQueueLength(fragmentIndex))
-	if (r.requestBytes > bulkBytes) && (r.copyCount <= 1) && !r.required.HasIndex(fragmentIndex) {
-		// Among equal queues, a bulk read avoids decoding.
-		cost += hardDiskCost / 2
-	}
-	return cost
+	return hardDiskCost * float64(1+r.getQueueLength(fragmentIndex))
 }
 
 // getQueueLength returns what the fragment's disk has reported during this read, or 0.

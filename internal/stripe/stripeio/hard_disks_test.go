@@ -2,7 +2,6 @@ package stripeio
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,29 +31,4 @@ func TestSmallReadPrefersFlashAndThenShortQueues(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestBulkReadWaitsForABusyHardDiskButNotForAHungOne(t *testing.T) {
-	runWithServers(t, func(f *fixture) {
-		const readCount, extentBytes = 20, 1 << 20
-		stripe, data := f.stageData(4 * extentBytes)
-		clusterMap := f.transfer.router.View().Delta(0).CloneVT()
-		clusterMap.Epoch++
-		for _, disk := range clusterMap.Disks {
-			disk.Class = placement.HardDisk
-		}
-		f.transfer.router.Install(clusterMap)
-		readFirstFragment := func() { f.requireRange(stripe, data, 0, extentBytes) }
-		for range readCount {
-			readFirstFragment()
-		}
-
-		f.update(func() { f.latencies[stripe.DiskIds[0]] = 700 * time.Millisecond })
-		for range readCount {
-			require.Equal(f.t, 1, f.countRequests(readFirstFragment))
-		}
-
-		f.update(func() { f.latencies[stripe.DiskIds[0]] = time.Hour })
-		require.Less(f.t, measureDuration(readFirstFragment), 3*time.Second)
-	})
 }

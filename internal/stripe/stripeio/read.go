@@ -88,7 +88,7 @@ func (t *Transfer) newReading(
 	}
 	requestBytes := min(r.blockCount*checksum.BlockSize, r.stripe.FragmentSize()-r.firstBlock*checksum.BlockSize)
 	r.isTiered = t.getPickers().primary.IsTiered()
-	r.initialize(r.transfer.router.Pool(), r.selectTracker(requestBytes), r.required.CountFragments(), requestBytes)
+	r.initialize(r.transfer.router.Pool(), r.selectTracker(), r.required.CountFragments(), requestBytes)
 	r.callLog = tracing.NewCallLog(ctx)
 	deadline, _ := ctx.Deadline()
 	r.deadline = cmp.Or(deadline, r.startedAt.Add(r.transfer.Timeout))

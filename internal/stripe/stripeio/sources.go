@@ -74,10 +74,10 @@ type source struct {
 }
 
 // acceptsParity reports whether any k fragments cost the same requests as the required ones. For a bulk read that
-// counts only if it is hot or on hard disks, since decoding costs CPU time in proportion to its size.
+// counts only if it is hot, since decoding costs CPU time in proportion to its size.
 func (r *reading) acceptsParity() bool {
 	needsAllData := r.required.CountFragments() == int(r.stripe.DataFragmentCount)
-	return r.isSpread && needsAllData && (r.stripe.Size <= bulkBytes || r.copyCount > 1 || r.isOnHardDisk(0))
+	return r.isSpread && needsAllData && (r.stripe.Size <= bulkBytes || r.copyCount > 1)
 }
 
 // appendSources fills an empty slice with one source for each of candidates, the best one first.

@@ -13,9 +13,6 @@ import (
 const (
 	minReadHedgeDelay  = 3 * time.Millisecond
 	minWriteHedgeDelay = 10 * time.Millisecond
-	// A bulk read waits for up to a second in a busy hard disk's queue, or not at all if it was read ahead. Decoding
-	// around that wait would cost k reads of disks that are as busy. See journal/disk-classes.md.
-	minBulkHardDiskHedgeDelay = time.Second
 	// initialHedgeDelay applies until a size class has a latency sample. It doubles with each class.
 	initialHedgeDelay = 200 * time.Millisecond
 	// The hedge delay is this multiple of the median latency.

@@ -32,15 +32,14 @@ type Transfer struct {
 	// Timeout bounds a call whose context has no deadline. Set it before the first call.
 	Timeout time.Duration
 
-	router            *routing.Router
-	pickers           atomic.Pointer[pickers]
-	reads, writes     tracker
-	hardDiskReads     tracker
-	bulkHardDiskReads tracker
-	copyCounts        copyCounts
-	reportLimiter     *rate.Limiter
-	preconnectOnce    sync.Once
-	hedgeCount        atomic.Int64
+	router         *routing.Router
+	pickers        atomic.Pointer[pickers]
+	reads, writes  tracker
+	hardDiskReads  tracker
+	copyCounts     copyCounts
+	reportLimiter  *rate.Limiter
+	preconnectOnce sync.Once
+	hedgeCount     atomic.Int64
 }
 
 // pickers belong to one epoch of the map.
@@ -53,13 +52,12 @@ type pickers struct {
 // New returns a Transfer that uses router's connections and map.
 func New(router *routing.Router) *Transfer {
 	return &Transfer{
-		Timeout:           DefaultTimeout,
-		router:            router,
-		reads:             newTracker(minReadHedgeDelay),
-		hardDiskReads:     newTracker(minReadHedgeDelay),
-		bulkHardDiskReads: newTracker(minBulkHardDiskHedgeDelay),
-		writes:            newTracker(minWriteHedgeDelay),
-		reportLimiter:     rate.NewLimiter(reportsPerSecond, reportsPerSecond),
+		Timeout:       DefaultTimeout,
+		router:        router,
+		reads:         newTracker(minReadHedgeDelay),
+		hardDiskReads: newTracker(minReadHedgeDelay),
+		writes:        newTracker(minWriteHedgeDelay),
+		reportLimiter: rate.NewLimiter(reportsPerSecond, reportsPerSecond),
 	}
 }
 
