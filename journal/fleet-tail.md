@@ -81,3 +81,6 @@ the mean sync takes 1.4 to 3 ms. [Recycling](write-path.md#recycling-built-and-r
 
 At 47,500 ops/s, one metadata server had 47% of the time of the slowest puts. It was not among the profiled ones. On the two that were, 4 of 6,000 log syncs
 exceeded 13 ms, and 273 of 5,800 apply batches, so the applier is the next thing to examine. It had a third of the CPU time.
+
+Giving leaders and followers different appliers gained nothing on one machine, and was not kept. With inline objects at 12,000 ops/s, twelve alternated runs of 9 s
+on four machines had a median commit of 0.5 to 1.1 ms in the server, against 0.5 to 0.8. It was not tried on separate machines.

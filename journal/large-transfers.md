@@ -133,5 +133,14 @@ $fleet floor tcp --workload large --mix put=1 --data-fragments 8 --concurrency 6
 $fleet bench large --workload large --mix put=1 --concurrency 68 --clients 17 --warmup 12s
 ```
 
+**The cost** is that the first read of such a fragment uses the device. Four machines of 8 cores each ran a local cluster on one disk, with
+`large --keys 16` for 7 s: once without the rule, and then twice with it. The two builds also differ in unrelated changes.
+The Raft log shared that disk, and the median commit took 13 to 20 ms instead of 6 to 12.
+
+| | Put p50, ms | Get p50, ms | Get p99, ms | Operations/s, mostly gets |
+|---|---|---|---|---|
+| Without | 481–614 | 48–58 | 82–110 | 73–88 |
+| With | 307–442 | 49–66 | 96–610 | 57–83 |
+
 Durability is unchanged: the same bytes go to the same offsets of the same file, and the same `fdatasync` precedes the acknowledgement.
 A fragment that is not a whole number of pages, or a file system without direct I/O, takes the cached path.
