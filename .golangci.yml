@@ -125,6 +125,16 @@ linters:
             - github.com/curlew-genomics/cpstore/client
           deny:
             - pkg: github.com/curlew-genomics/cpstore/
+        expiry:
+          list-mode: lax
+          files: ["!$test", "**/internal/expiry/**"]
+          allow:
+            - github.com/curlew-genomics/cpstore/internal/base
+            - github.com/curlew-genomics/cpstore/internal/protocol
+            - github.com/curlew-genomics/cpstore/internal/cluster
+            - github.com/curlew-genomics/cpstore/client
+          deny:
+            - pkg: github.com/curlew-genomics/cpstore/
         node:
           list-mode: lax
           files: ["!$test", "**/internal/node/**"]
@@ -138,6 +148,7 @@ linters:
             - github.com/curlew-genomics/cpstore/internal/gateway
             - github.com/curlew-genomics/cpstore/internal/metadata
             - github.com/curlew-genomics/cpstore/internal/storage
+            - github.com/curlew-genomics/cpstore/internal/expiry
             - github.com/curlew-genomics/cpstore/internal/node
             - github.com/curlew-genomics/cpstore/client
           deny:

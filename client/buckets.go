@@ -22,6 +22,7 @@ type BucketInfo struct {
 	IsWriteOnce          bool
 	IsRangeGuardDisabled bool
 	CORSRules            []CORSRule
+	LifecycleRules       []LifecycleRule
 	CreatedAt            time.Time
 	Retention            time.Duration
 	// Versioning is VersioningEnabled while Retention is positive.
@@ -44,8 +45,9 @@ type BucketOptions struct {
 // BucketUpdate holds the settings that can change. A nil field keeps its value.
 type BucketUpdate struct {
 	IsRangeGuardDisabled *bool
-	// CORSRules replaces all rules.
-	CORSRules *[]CORSRule
+	// CORSRules and LifecycleRules each replace all rules of their kind.
+	CORSRules      *[]CORSRule
+	LifecycleRules *[]LifecycleRule
 	// Retention also applies to the versions that are already retained.
 	Retention  *time.Duration
 	Versioning *Versioning
@@ -85,7 +87,8 @@ func (c *Client) UpdateBucket(ctx context.Context, name string, update BucketUpd
 		if update.CORSRules != nil {
 			request.Cors = encodeCORSRules(*update.CORSRules)
 		}
-		return request, cmp.Or(err, update.encodeRetentionPolicy(request), checkBucketSettingSupport(view))
+		return request, cmp.Or(err, update.encodeRetentionPolicy(request), update.encodeLifecycleRules(request),
+			checkBucketSettingSupport(view))
 	})
 	if (err == nil) && ((update.Retention != nil) || (update.Versioning != nil)) {
 		err = c.syncRetentionPolicy(ctx, name)
@@ -187,6 +190,7 @@ func (c *Client) ListBuckets(ctx context.Context) ([]BucketInfo, error) {
 func newBucketInfo(bucket *protocol.Bucket) BucketInfo {
 	return BucketInfo{
 		CORSRules:            decodeCORSRules(bucket.Cors),
+		LifecycleRules:       decodeLifecycleRules(bucket.Lifecycle),
 		Name:                 bucket.Name,
 		IsWriteOnce:          bucket.IsWriteOnce,
 		IsRangeGuardDisabled: bucket.IsRangeGuardDisabled,

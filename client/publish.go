@@ -38,6 +38,8 @@ type publication struct {
 	// scan is the latest one. manifest has the same entries, with the stored content.
 	scan     *directoryScan
 	manifest Manifest
+	// isPublished is set if the manifest existed before the call.
+	isPublished bool
 	// isResumed is set once a key was found to exist. From then on, each upload follows a lookup.
 	isResumed     atomic.Bool
 	uploadedCount atomic.Int64
@@ -54,7 +56,7 @@ type publication struct {
 //
 // Before any upload, it refuses a directory without files, and lists all unsuitable entries in a *RunError.
 // It fails with ErrFileChanged if the directory changes during the call.
-// It never overwrites an object: if the prefix holds other content, or a manifest of other files,
+// It never changes stored bytes: if the prefix holds other content, or a manifest of other files,
 // it fails with ErrPreconditionFailed. If deleting objects would resolve that, it wraps a *PublishConflictError.
 func (c *Client) Publish(
 	ctx context.Context, directory, bucket, prefix string, options PublishOptions,
@@ -114,6 +116,7 @@ func (p *publication) restoreRun(ctx context.Context, published Manifest) error 
 	if err := p.checkPublishedStructure(published); err != nil {
 		return err
 	}
+	p.isPublished = true
 	p.manifest = published
 	p.manifest.Files = slices.Clone(published.Files)
 	restoreFile := func(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
@@ -189,7 +192,7 @@ func (p *publication) ensureStored(ctx context.Context, file *ManifestFile, addB
 		return err
 	}
 	if info.Version == file.Version {
-		return p.client.ensureImmutable(ctx, info)
+		return p.protectObject(ctx, file, info, options)
 	}
 	stored, err := p.describeObject(ctx, *file, info)
 	if err != nil {
@@ -199,7 +202,33 @@ func (p *publication) ensureStored(ctx context.Context, file *ManifestFile, addB
 		return p.newConflictError(stored, "delete the object and publish again to restore it")
 	}
 	file.Version = stored.Version
-	return p.client.ensureImmutable(ctx, info)
+	return p.protectObject(ctx, file, info, options)
+}
+
+// protectObject makes an object with the content of file immutable. If no manifest protects it from an imminent
+// expiry, it writes the object again. That fails the conditional delete of a pass that has already selected it.
+func (p *publication) protectObject(
+	ctx context.Context, file *ManifestFile, info ObjectInfo, options PutOptions,
+) error {
+	if p.isPublished || !p.client.isAboutToExpire(info) {
+		return p.client.ensureImmutable(ctx, info)
+	}
+	options.IfVersion = info.Version
+	rewritten, err := p.uploadFile(ctx, file, options)
+	switch {
+	case errors.Is(err, ErrPermissionDenied):
+		return fmt.Errorf("a lifecycle rule is about to delete %q, and rewriting it failed: %w", info.Key, err)
+	case isVersionReplaced(err, info.Version):
+		return p.ensureStored(ctx, file, options.Progress)
+	}
+	file.Version = rewritten.Version
+	return err
+}
+
+// isVersionReplaced reports whether a put with IfVersion failed because the key no longer has that version.
+func isVersionReplaced(err error, version uint64) bool {
+	failure, isWrapped := errors.AsType[*Error](err)
+	return isWrapped && errors.Is(err, ErrPreconditionFailed) && (failure.CurrentVersion != version)
 }
 
 // uploadIfAbsent returns the object at the key of file, which it creates from the local file if there is none.
@@ -214,26 +243,33 @@ func (p *publication) uploadIfAbsent(
 		}
 	}
 	options.IfAbsent = true
+	info, err = p.uploadFile(ctx, file, options)
+	if !isKeyOccupied(err) {
+		return info, err == nil, err
+	}
+	info, err = p.client.Stat(ctx, p.bucket, key)
+	return info, false, err
+}
+
+func (p *publication) uploadFile(
+	ctx context.Context, file *ManifestFile, options PutOptions,
+) (info ObjectInfo, err error) {
 	options.IsImmutable = true
 	options.Size = file.Size
 	options.HasSize = true
-	options.isResumable = file.Size > minResumableBytes
+	options.isResumable = options.IfAbsent && (file.Size > minResumableBytes)
 	err = p.scan.useFile(ctx, file.GetLocalPath(), p.options.Digests, func(source *fileSource) (err error) {
-		info, err = p.client.Put(ctx, p.bucket, key, source, options)
+		info, err = p.client.Put(ctx, p.bucket, joinKey(p.prefix, file.Path), source, options)
 		if err == nil {
 			file.Digests = source.digester.getDigests()
 		}
 		return err
 	})
-	if err == nil {
-		p.uploadedCount.Add(1)
-		return info, true, nil
+	if err != nil {
+		return ObjectInfo{}, err
 	}
-	if !isKeyOccupied(err) {
-		return ObjectInfo{}, false, err
-	}
-	info, err = p.client.Stat(ctx, p.bucket, key)
-	return info, false, err
+	p.uploadedCount.Add(1)
+	return info, nil
 }
 
 // isKeyOccupied reports whether a put with IfAbsent failed because the key has a version.

@@ -20,7 +20,7 @@ var ignoredHeaders = newSet(
 	"X-Amz-Sdk-Checksum-Algorithm", "X-Amz-User-Agent", "X-Amz-Api-Version", "X-Amz-Te",
 	// These have no effect without object lock, billing, archival storage and annotations.
 	"X-Amz-Request-Payer", "X-Amz-Optional-Object-Attributes",
-	"X-Amz-Object-Annotation-Directive",
+	"X-Amz-Object-Annotation-Directive", "X-Amz-Transition-Default-Minimum-Object-Size",
 	// Only the deletion of a version obeys this.
 	bypassRetentionHeader,
 	// Clients send one set of headers with every request of a transfer.
@@ -28,7 +28,7 @@ var ignoredHeaders = newSet(
 	"X-Amz-Checksum-Type",
 	// Clients that copy an object repeat the headers of its HEAD response.
 	requestIDHeader, "X-Amz-Id-2", regionHeader, versionIDHeader, "X-Amz-Tagging-Count", "X-Amz-Mp-Parts-Count",
-	"X-Amz-Missing-Meta", versionHeader,
+	"X-Amz-Missing-Meta", versionHeader, expirationHeader,
 )
 
 // satisfiedValues holds, for the headers that ask for a feature, the values that the store satisfies anyway.

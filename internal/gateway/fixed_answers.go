@@ -35,7 +35,6 @@ var fixedSettings = []fixedSetting{
 	{name: "ObjectLockConfiguration", subresource: "object-lock", absenceCode: "ObjectLockConfigurationNotFoundError"},
 	{name: "BucketTagging", subresource: "tagging", absenceCode: "NoSuchTagSet"},
 	{name: "BucketPolicy", subresource: "policy", absenceCode: "NoSuchBucketPolicy"},
-	{name: "BucketLifecycle", subresource: "lifecycle", absenceCode: "NoSuchLifecycleConfiguration"},
 	{name: "BucketWebsite", subresource: "website", absenceCode: "NoSuchWebsiteConfiguration"},
 	{name: "BucketReplication", subresource: "replication", absenceCode: "ReplicationConfigurationNotFoundError"},
 	{name: "PublicAccessBlock", subresource: "publicAccessBlock", absenceCode: "NoSuchPublicAccessBlockConfiguration"},

@@ -151,6 +151,9 @@ func (c *call) prepareRead(info *client.ObjectInfo, requested *client.Range) (se
 	c.setHeader("Content-Length", strconv.FormatInt(selected.length, 10))
 	c.setHeader("Accept-Ranges", "bytes")
 	c.setAttributeHeaders(info)
+	if c.versionID == 0 {
+		c.setExpirationHeader(info.ModifiedAt)
+	}
 	return selected, nil
 }
 

@@ -32,6 +32,10 @@ func (c *call) startKeepAlive(size int64) (stop func()) {
 			delay = exactStatusTimeout
 		}
 	}
+	// The new version's ID is a header too. A part has none.
+	if c.isVersioned(c.bucket) && !c.query.Has("uploadId") {
+		delay = exactStatusTimeout
+	}
 	stopped := make(chan struct{})
 	var sender sync.WaitGroup
 	sender.Go(func() {

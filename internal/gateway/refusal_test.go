@@ -20,7 +20,7 @@ func TestUnsupportedFeaturesAreNotImplemented(t *testing.T) {
 			"PUT /runs/key?retention", "PUT /runs/key?legal-hold", "PUT /runs/key?acl", "PUT /runs/key?partNumber=1", "PUT /runs/key?renameObject",
 			"DELETE /runs/key?unknown", "PUT /runs/key?versionId=3", "GET /runs/key?torrent",
 			"POST /runs/key?restore", "POST /runs/key?select&select-type=2", "PATCH /runs/key", "POST /runs",
-			"PUT /runs?lifecycle", "PUT /runs?encryption", "PUT /runs?policy", "PUT /runs?tagging", "PUT /runs?object-lock",
+			"PUT /runs?encryption", "PUT /runs?policy", "PUT /runs?tagging", "PUT /runs?object-lock",
 			"DELETE /runs?inventory&id=1", "GET /runs?inventory", "PUT /runs/key?unknown=1",
 			"PUT /runs/key?x-amz-server-side-encryption=AES256", "PUT /runs/key?x-cpstore-if-version=1",
 		} {

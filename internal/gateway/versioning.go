@@ -99,6 +99,7 @@ func (c *call) setReadVersionID(headerName string, info *client.ObjectInfo) {
 // setCommitHeaders describes the version that a request has written. Like Amazon S3, it omits the null version's ID.
 func (c *call) setCommitHeaders(info *client.ObjectInfo) {
 	c.setVersionHeaders(info.Version, info.WriteID)
+	c.setExpirationHeader(info.ModifiedAt)
 	if hasFixedContent(info.VersionID) {
 		c.setHeader(versionIDHeader, info.VersionID.String())
 	}

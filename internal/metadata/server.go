@@ -285,6 +285,11 @@ func (s *Server) IsReady() bool {
 	return s.isServing.Load() && !s.isHandingOver.Load() && s.member.HasReadyReplicas()
 }
 
+// IsShardLeader reports whether the server leads a shard, without confirming that with a quorum.
+func (s *Server) IsShardLeader(shardID protocol.ShardID) bool {
+	return s.isServing.Load() && s.getShardState(shardID).isLeader()
+}
+
 // HandOver transfers the leadership of every group to other servers, for as long as ctx allows,
 // and keeps the server from leading again. It precedes Close in a graceful shutdown.
 func (s *Server) HandOver(ctx context.Context) {

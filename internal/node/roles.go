@@ -5,7 +5,9 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/expiry"
 	"github.com/curlew-genomics/cpstore/internal/metadata"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/storage"
@@ -86,5 +88,23 @@ func (n *Node) startMetadata() error {
 			return nil
 		}
 	})
+	if err := n.startExpiry(server); err != nil {
+		return err
+	}
 	return n.serveRPC()
+}
+
+func (n *Node) startExpiry(server *metadata.Server) error {
+	store, err := client.New(client.Config(n.getClientConfig()), client.WithRouter(n.router))
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, store.Close)
+	n.goroutines.Go(func() {
+		expiry.Run(n.ctx, expiry.Options{
+			Client: store, Router: n.router, IsShardLeader: server.IsShardLeader,
+			ReadConfirmedTime: n.clock.ReadConfirmedTime, Logger: n.environment.Logger, Registerer: n.registry,
+		})
+	})
+	return nil
 }

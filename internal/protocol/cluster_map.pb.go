@@ -1272,8 +1272,10 @@ type Bucket struct {
 	Cors *CorsConfiguration `protobuf:"bytes,20,opt,name=cors,proto3" json:"cors,omitempty"`
 	// Unset if the bucket has never retained versions. Needs Revision2.
 	RetentionPolicy *RetentionPolicy `protobuf:"bytes,25,opt,name=retention_policy,json=retentionPolicy,proto3" json:"retention_policy,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Unset if there are no rules. Needs Revision2.
+	Lifecycle     *LifecycleConfiguration `protobuf:"bytes,30,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -1418,6 +1420,150 @@ func (x *Bucket) GetRetentionPolicy() *RetentionPolicy {
 	return nil
 }
 
+func (x *Bucket) GetLifecycle() *LifecycleConfiguration {
+	if x != nil {
+		return x.Lifecycle
+	}
+	return nil
+}
+
+type LifecycleConfiguration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rules         []*LifecycleRule       `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LifecycleConfiguration) Reset() {
+	*x = LifecycleConfiguration{}
+	mi := &file_cluster_map_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LifecycleConfiguration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LifecycleConfiguration) ProtoMessage() {}
+
+func (x *LifecycleConfiguration) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_map_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LifecycleConfiguration.ProtoReflect.Descriptor instead.
+func (*LifecycleConfiguration) Descriptor() ([]byte, []int) {
+	return file_cluster_map_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LifecycleConfiguration) GetRules() []*LifecycleRule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+// LifecycleRule is described at client.LifecycleRule.
+type LifecycleRule struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Id                   string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Prefix               string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	IsDisabled           bool                   `protobuf:"varint,3,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
+	ObjectAgeMs          uint64                 `protobuf:"varint,4,opt,name=object_age_ms,json=objectAgeMs,proto3" json:"object_age_ms,omitempty"`
+	NoncurrentAgeMs      uint64                 `protobuf:"varint,5,opt,name=noncurrent_age_ms,json=noncurrentAgeMs,proto3" json:"noncurrent_age_ms,omitempty"`
+	RemovesDeleteMarkers bool                   `protobuf:"varint,6,opt,name=removes_delete_markers,json=removesDeleteMarkers,proto3" json:"removes_delete_markers,omitempty"`
+	UploadAgeMs          uint64                 `protobuf:"varint,7,opt,name=upload_age_ms,json=uploadAgeMs,proto3" json:"upload_age_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *LifecycleRule) Reset() {
+	*x = LifecycleRule{}
+	mi := &file_cluster_map_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LifecycleRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LifecycleRule) ProtoMessage() {}
+
+func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_map_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
+func (*LifecycleRule) Descriptor() ([]byte, []int) {
+	return file_cluster_map_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LifecycleRule) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *LifecycleRule) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *LifecycleRule) GetIsDisabled() bool {
+	if x != nil {
+		return x.IsDisabled
+	}
+	return false
+}
+
+func (x *LifecycleRule) GetObjectAgeMs() uint64 {
+	if x != nil {
+		return x.ObjectAgeMs
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetNoncurrentAgeMs() uint64 {
+	if x != nil {
+		return x.NoncurrentAgeMs
+	}
+	return 0
+}
+
+func (x *LifecycleRule) GetRemovesDeleteMarkers() bool {
+	if x != nil {
+		return x.RemovesDeleteMarkers
+	}
+	return false
+}
+
+func (x *LifecycleRule) GetUploadAgeMs() uint64 {
+	if x != nil {
+		return x.UploadAgeMs
+	}
+	return 0
+}
+
 type CorsConfiguration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rules         []*CorsRule            `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
@@ -1427,7 +1573,7 @@ type CorsConfiguration struct {
 
 func (x *CorsConfiguration) Reset() {
 	*x = CorsConfiguration{}
-	mi := &file_cluster_map_proto_msgTypes[9]
+	mi := &file_cluster_map_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1585,7 @@ func (x *CorsConfiguration) String() string {
 func (*CorsConfiguration) ProtoMessage() {}
 
 func (x *CorsConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[9]
+	mi := &file_cluster_map_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1598,7 @@ func (x *CorsConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorsConfiguration.ProtoReflect.Descriptor instead.
 func (*CorsConfiguration) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{9}
+	return file_cluster_map_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CorsConfiguration) GetRules() []*CorsRule {
@@ -1477,7 +1623,7 @@ type CorsRule struct {
 
 func (x *CorsRule) Reset() {
 	*x = CorsRule{}
-	mi := &file_cluster_map_proto_msgTypes[10]
+	mi := &file_cluster_map_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1635,7 @@ func (x *CorsRule) String() string {
 func (*CorsRule) ProtoMessage() {}
 
 func (x *CorsRule) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[10]
+	mi := &file_cluster_map_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1648,7 @@ func (x *CorsRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorsRule.ProtoReflect.Descriptor instead.
 func (*CorsRule) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{10}
+	return file_cluster_map_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CorsRule) GetId() string {
@@ -1563,7 +1709,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_cluster_map_proto_msgTypes[11]
+	mi := &file_cluster_map_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1721,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[11]
+	mi := &file_cluster_map_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1734,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{11}
+	return file_cluster_map_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AccessKey) GetEpoch() uint64 {
@@ -1662,7 +1808,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_cluster_map_proto_msgTypes[12]
+	mi := &file_cluster_map_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1820,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[12]
+	mi := &file_cluster_map_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1833,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{12}
+	return file_cluster_map_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Grant) GetBucket() string {
@@ -1733,7 +1879,7 @@ type PrefixGrant struct {
 
 func (x *PrefixGrant) Reset() {
 	*x = PrefixGrant{}
-	mi := &file_cluster_map_proto_msgTypes[13]
+	mi := &file_cluster_map_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1891,7 @@ func (x *PrefixGrant) String() string {
 func (*PrefixGrant) ProtoMessage() {}
 
 func (x *PrefixGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[13]
+	mi := &file_cluster_map_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1904,7 @@ func (x *PrefixGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixGrant.ProtoReflect.Descriptor instead.
 func (*PrefixGrant) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{13}
+	return file_cluster_map_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PrefixGrant) GetPrefix() string {
@@ -1801,7 +1947,7 @@ type WatchMapRequest struct {
 
 func (x *WatchMapRequest) Reset() {
 	*x = WatchMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[14]
+	mi := &file_cluster_map_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1959,7 @@ func (x *WatchMapRequest) String() string {
 func (*WatchMapRequest) ProtoMessage() {}
 
 func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[14]
+	mi := &file_cluster_map_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1972,7 @@ func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMapRequest.ProtoReflect.Descriptor instead.
 func (*WatchMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{14}
+	return file_cluster_map_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchMapRequest) GetKnownEpoch() uint64 {
@@ -1852,7 +1998,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[15]
+	mi := &file_cluster_map_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +2010,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[15]
+	mi := &file_cluster_map_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +2023,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{15}
+	return file_cluster_map_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetMapRequest) GetKnownEpoch() uint64 {
@@ -2011,7 +2157,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x03 \x01(\bR\tisLeaving\"\xd3\x04\n" +
+	"is_leaving\x18\x03 \x01(\bR\tisLeaving\"\x92\x05\n" +
 	"\x06Bucket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -2032,7 +2178,19 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\ris_id_retired\x18\r \x01(\bR\visIdRetired\x125\n" +
 	"\x17is_range_guard_disabled\x18\x0e \x01(\bR\x14isRangeGuardDisabled\x12.\n" +
 	"\x04cors\x18\x14 \x01(\v2\x1a.cpstore.CorsConfigurationR\x04cors\x12C\n" +
-	"\x10retention_policy\x18\x19 \x01(\v2\x18.cpstore.RetentionPolicyR\x0fretentionPolicy\"<\n" +
+	"\x10retention_policy\x18\x19 \x01(\v2\x18.cpstore.RetentionPolicyR\x0fretentionPolicy\x12=\n" +
+	"\tlifecycle\x18\x1e \x01(\v2\x1f.cpstore.LifecycleConfigurationR\tlifecycle\"F\n" +
+	"\x16LifecycleConfiguration\x12,\n" +
+	"\x05rules\x18\x01 \x03(\v2\x16.cpstore.LifecycleRuleR\x05rules\"\x82\x02\n" +
+	"\rLifecycleRule\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1f\n" +
+	"\vis_disabled\x18\x03 \x01(\bR\n" +
+	"isDisabled\x12\"\n" +
+	"\robject_age_ms\x18\x04 \x01(\x04R\vobjectAgeMs\x12*\n" +
+	"\x11noncurrent_age_ms\x18\x05 \x01(\x04R\x0fnoncurrentAgeMs\x124\n" +
+	"\x16removes_delete_markers\x18\x06 \x01(\bR\x14removesDeleteMarkers\x12\"\n" +
+	"\rupload_age_ms\x18\a \x01(\x04R\vuploadAgeMs\"<\n" +
 	"\x11CorsConfiguration\x12'\n" +
 	"\x05rules\x18\x01 \x03(\v2\x11.cpstore.CorsRuleR\x05rules\"\xe6\x01\n" +
 	"\bCorsRule\x12\x0e\n" +
@@ -2099,29 +2257,31 @@ func file_cluster_map_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_map_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_cluster_map_proto_goTypes = []any{
-	(Role)(0),                 // 0: cpstore.Role
-	(State)(0),                // 1: cpstore.State
-	(DiskClass)(0),            // 2: cpstore.DiskClass
-	(*ClusterMap)(nil),        // 3: cpstore.ClusterMap
-	(*AuditedChange)(nil),     // 4: cpstore.AuditedChange
-	(*Settings)(nil),          // 5: cpstore.Settings
-	(*Node)(nil),              // 6: cpstore.Node
-	(*Disk)(nil),              // 7: cpstore.Disk
-	(*Group)(nil),             // 8: cpstore.Group
-	(*Recovery)(nil),          // 9: cpstore.Recovery
-	(*Replica)(nil),           // 10: cpstore.Replica
-	(*Bucket)(nil),            // 11: cpstore.Bucket
-	(*CorsConfiguration)(nil), // 12: cpstore.CorsConfiguration
-	(*CorsRule)(nil),          // 13: cpstore.CorsRule
-	(*AccessKey)(nil),         // 14: cpstore.AccessKey
-	(*Grant)(nil),             // 15: cpstore.Grant
-	(*PrefixGrant)(nil),       // 16: cpstore.PrefixGrant
-	(*WatchMapRequest)(nil),   // 17: cpstore.WatchMapRequest
-	(*GetMapRequest)(nil),     // 18: cpstore.GetMapRequest
-	(*Caller)(nil),            // 19: cpstore.Caller
-	(*RetentionPolicy)(nil),   // 20: cpstore.RetentionPolicy
+	(Role)(0),                      // 0: cpstore.Role
+	(State)(0),                     // 1: cpstore.State
+	(DiskClass)(0),                 // 2: cpstore.DiskClass
+	(*ClusterMap)(nil),             // 3: cpstore.ClusterMap
+	(*AuditedChange)(nil),          // 4: cpstore.AuditedChange
+	(*Settings)(nil),               // 5: cpstore.Settings
+	(*Node)(nil),                   // 6: cpstore.Node
+	(*Disk)(nil),                   // 7: cpstore.Disk
+	(*Group)(nil),                  // 8: cpstore.Group
+	(*Recovery)(nil),               // 9: cpstore.Recovery
+	(*Replica)(nil),                // 10: cpstore.Replica
+	(*Bucket)(nil),                 // 11: cpstore.Bucket
+	(*LifecycleConfiguration)(nil), // 12: cpstore.LifecycleConfiguration
+	(*LifecycleRule)(nil),          // 13: cpstore.LifecycleRule
+	(*CorsConfiguration)(nil),      // 14: cpstore.CorsConfiguration
+	(*CorsRule)(nil),               // 15: cpstore.CorsRule
+	(*AccessKey)(nil),              // 16: cpstore.AccessKey
+	(*Grant)(nil),                  // 17: cpstore.Grant
+	(*PrefixGrant)(nil),            // 18: cpstore.PrefixGrant
+	(*WatchMapRequest)(nil),        // 19: cpstore.WatchMapRequest
+	(*GetMapRequest)(nil),          // 20: cpstore.GetMapRequest
+	(*Caller)(nil),                 // 21: cpstore.Caller
+	(*RetentionPolicy)(nil),        // 22: cpstore.RetentionPolicy
 }
 var file_cluster_map_proto_depIdxs = []int32{
 	5,  // 0: cpstore.ClusterMap.settings:type_name -> cpstore.Settings
@@ -2129,25 +2289,27 @@ var file_cluster_map_proto_depIdxs = []int32{
 	7,  // 2: cpstore.ClusterMap.disks:type_name -> cpstore.Disk
 	8,  // 3: cpstore.ClusterMap.groups:type_name -> cpstore.Group
 	11, // 4: cpstore.ClusterMap.buckets:type_name -> cpstore.Bucket
-	14, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
+	16, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
 	4,  // 6: cpstore.ClusterMap.audited_changes:type_name -> cpstore.AuditedChange
-	19, // 7: cpstore.AuditedChange.caller:type_name -> cpstore.Caller
+	21, // 7: cpstore.AuditedChange.caller:type_name -> cpstore.Caller
 	0,  // 8: cpstore.Node.role:type_name -> cpstore.Role
 	1,  // 9: cpstore.Node.state:type_name -> cpstore.State
 	1,  // 10: cpstore.Disk.state:type_name -> cpstore.State
 	2,  // 11: cpstore.Disk.class:type_name -> cpstore.DiskClass
 	10, // 12: cpstore.Group.replicas:type_name -> cpstore.Replica
 	9,  // 13: cpstore.Group.recovery:type_name -> cpstore.Recovery
-	12, // 14: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
-	20, // 15: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
-	13, // 16: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
-	15, // 17: cpstore.AccessKey.grants:type_name -> cpstore.Grant
-	16, // 18: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	14, // 14: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
+	22, // 15: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
+	12, // 16: cpstore.Bucket.lifecycle:type_name -> cpstore.LifecycleConfiguration
+	13, // 17: cpstore.LifecycleConfiguration.rules:type_name -> cpstore.LifecycleRule
+	15, // 18: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
+	17, // 19: cpstore.AccessKey.grants:type_name -> cpstore.Grant
+	18, // 20: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_cluster_map_proto_init() }
@@ -2163,7 +2325,7 @@ func file_cluster_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_map_proto_rawDesc), len(file_cluster_map_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1138,8 +1138,10 @@ type UpdateBucketRequest struct {
 	Caller *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Required to lower retention_ms. The server ignores it unless the caller is an administrator or a node.
 	MayShortenRetention bool `protobuf:"varint,27,opt,name=may_shorten_retention,json=mayShortenRetention,proto3" json:"may_shorten_retention,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// One without rules removes them.
+	Lifecycle     *LifecycleConfiguration `protobuf:"bytes,30,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateBucketRequest) Reset() {
@@ -1226,6 +1228,13 @@ func (x *UpdateBucketRequest) GetMayShortenRetention() bool {
 		return x.MayShortenRetention
 	}
 	return false
+}
+
+func (x *UpdateBucketRequest) GetLifecycle() *LifecycleConfiguration {
+	if x != nil {
+		return x.Lifecycle
+	}
+	return nil
 }
 
 type DeleteBucketRequest struct {
@@ -2531,7 +2540,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"versioning\x18\x1a \x01(\x0e2\x13.cpstore.VersioningR\n" +
 	"versioning\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\xba\x03\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\xf9\x03\n" +
 	"\x13UpdateBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
@@ -2543,7 +2552,8 @@ const file_control_proto_rawDesc = "" +
 	"versioning\x18\x1a \x01(\x0e2\x13.cpstore.VersioningH\x02R\n" +
 	"versioning\x88\x01\x01\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x122\n" +
-	"\x15may_shorten_retention\x18\x1b \x01(\bR\x13mayShortenRetentionB\x1a\n" +
+	"\x15may_shorten_retention\x18\x1b \x01(\bR\x13mayShortenRetention\x12=\n" +
+	"\tlifecycle\x18\x1e \x01(\v2\x1f.cpstore.LifecycleConfigurationR\tlifecycleB\x1a\n" +
 	"\x18_is_range_guard_disabledB\x0f\n" +
 	"\r_retention_msB\r\n" +
 	"\v_versioning\"|\n" +
@@ -2704,9 +2714,10 @@ var file_control_proto_goTypes = []any{
 	(Versioning)(0),                // 37: cpstore.Versioning
 	(*Caller)(nil),                 // 38: cpstore.Caller
 	(*CorsConfiguration)(nil),      // 39: cpstore.CorsConfiguration
-	(*AccessKey)(nil),              // 40: cpstore.AccessKey
-	(*Settings)(nil),               // 41: cpstore.Settings
-	(*ClusterMap)(nil),             // 42: cpstore.ClusterMap
+	(*LifecycleConfiguration)(nil), // 40: cpstore.LifecycleConfiguration
+	(*AccessKey)(nil),              // 41: cpstore.AccessKey
+	(*Settings)(nil),               // 42: cpstore.Settings
+	(*ClusterMap)(nil),             // 43: cpstore.ClusterMap
 }
 var file_control_proto_depIdxs = []int32{
 	33, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
@@ -2727,25 +2738,26 @@ var file_control_proto_depIdxs = []int32{
 	39, // 15: cpstore.UpdateBucketRequest.cors:type_name -> cpstore.CorsConfiguration
 	37, // 16: cpstore.UpdateBucketRequest.versioning:type_name -> cpstore.Versioning
 	38, // 17: cpstore.UpdateBucketRequest.caller:type_name -> cpstore.Caller
-	38, // 18: cpstore.DeleteBucketRequest.caller:type_name -> cpstore.Caller
-	40, // 19: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
-	41, // 20: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
-	42, // 21: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
-	27, // 22: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
-	28, // 23: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
-	25, // 24: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
-	26, // 25: cpstore.ActivitySample.clients:type_name -> cpstore.ClientSample
-	8,  // 26: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
-	10, // 27: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
-	6,  // 28: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
-	5,  // 29: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
-	9,  // 30: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
-	42, // 31: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	40, // 18: cpstore.UpdateBucketRequest.lifecycle:type_name -> cpstore.LifecycleConfiguration
+	38, // 19: cpstore.DeleteBucketRequest.caller:type_name -> cpstore.Caller
+	41, // 20: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
+	42, // 21: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
+	43, // 22: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
+	27, // 23: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
+	28, // 24: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
+	25, // 25: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
+	26, // 26: cpstore.ActivitySample.clients:type_name -> cpstore.ClientSample
+	8,  // 27: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
+	10, // 28: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
+	6,  // 29: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
+	5,  // 30: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
+	9,  // 31: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
+	43, // 32: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -383,6 +383,7 @@ func (m *UpdateBucketRequest) CloneVT() *UpdateBucketRequest {
 	r.Cors = m.Cors.CloneVT()
 	r.Caller = m.Caller.CloneVT()
 	r.MayShortenRetention = m.MayShortenRetention
+	r.Lifecycle = m.Lifecycle.CloneVT()
 	if rhs := m.IsRangeGuardDisabled; rhs != nil {
 		tmpVal := *rhs
 		r.IsRangeGuardDisabled = &tmpVal
@@ -1363,6 +1364,9 @@ func (this *UpdateBucketRequest) EqualVT(that *UpdateBucketRequest) bool {
 		return false
 	}
 	if this.MayShortenRetention != that.MayShortenRetention {
+		return false
+	}
+	if !this.Lifecycle.EqualVT(that.Lifecycle) {
 		return false
 	}
 	if !this.Caller.EqualVT(that.Caller) {
@@ -3005,6 +3009,18 @@ func (m *UpdateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.Lifecycle != nil {
+		size, err := m.Lifecycle.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.MayShortenRetention {
 		i--
 		if m.MayShortenRetention {
@@ -4569,6 +4585,10 @@ func (m *UpdateBucketRequest) SizeVT() (n int) {
 	}
 	if m.MayShortenRetention {
 		n += 3
+	}
+	if m.Lifecycle != nil {
+		l = m.Lifecycle.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Caller != nil {
 		l = m.Caller.SizeVT()
@@ -7939,6 +7959,42 @@ func (m *UpdateBucketRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayShortenRetention = bool(v != 0)
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lifecycle", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Lifecycle == nil {
+				m.Lifecycle = &LifecycleConfiguration{}
+			}
+			if err := m.Lifecycle.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)

@@ -188,6 +188,9 @@ func (d *draft) updateBucket(request *protocol.UpdateBucketRequest) error {
 	if err := d.changeRetentionPolicy(updated, request); err != nil {
 		return err
 	}
+	if err := updated.Lifecycle.Validate(updated.RetentionPolicy); err != nil {
+		return err
+	}
 	switch {
 	case updated.EqualVT(bucket):
 		return nil
@@ -218,6 +221,12 @@ func applyBucketUpdate(bucket *protocol.Bucket, request *protocol.UpdateBucketRe
 	}
 	if len(updated.Cors.GetRules()) == 0 {
 		updated.Cors = nil
+	}
+	if request.Lifecycle != nil {
+		updated.Lifecycle = request.Lifecycle
+	}
+	if len(updated.Lifecycle.GetRules()) == 0 {
+		updated.Lifecycle = nil
 	}
 	return updated
 }

@@ -61,6 +61,7 @@ func (d *draft) advanceDeletion(bucketID protocol.BucketID, generation uint64, r
 		bucket.IsSealing = false
 		bucket.IsDeleted = true
 		bucket.Cors = nil
+		bucket.Lifecycle = nil
 		bucket.DeletionEpoch = d.Epoch
 		// The epoch is set at once, so that addBucket does not drop a tombstone of the same draft.
 		bucket.Epoch = d.Epoch

@@ -92,7 +92,7 @@ func (t *transaction) checkContent(commit *protocol.Commit) (*completion, *proto
 // acceptContent takes ownership of the commit's staged data and returns the new version.
 func (t *transaction) acceptContent(commit *protocol.Commit, completion *completion) *row.Version {
 	object := commit.Object
-	object.Version, object.ModifiedUnixMs, object.WriteId = t.index, t.command.LeaderUnixMs, commit.Write.Id
+	object.Version, object.ModifiedUnixMs, object.WriteId = t.index, t.getEventUnixMs(), commit.Write.Id
 	version := &row.Version{Object: object, InlineData: commit.InlineData, Stripe: commit.Stripe}
 	if commit.Stripe != nil {
 		t.saveAttempt(&row.Attempt{Stripe: commit.Stripe, Key: t.command.Key})
@@ -163,7 +163,7 @@ func (t *transaction) newCommittedOutcome(previous *row.Version, subject *protoc
 		Kind:            protocol.OutcomeKind_OUTCOME_KIND_COMMITTED,
 		Version:         t.index,
 		PreviousVersion: previous.GetObject().GetVersion(),
-		ModifiedUnixMs:  t.command.LeaderUnixMs,
+		ModifiedUnixMs:  t.getEventUnixMs(),
 	}
 	if t.getRevision() >= protocol.Revision2 {
 		outcome.VersionId = subject.GetVersionId()

@@ -17,6 +17,15 @@ const maxFutureMs = 3_600_000
 // timeKeyedTables begin with an issue time; the horizon drops their rows by range.
 var timeKeyedTables = []table{tableOutcomesV7, tableDeadAttempts, tableClosedUploads}
 
+// getEventUnixMs returns the time from which the age of a version or an upload counts.
+// A leader whose clock is behind and not yet corrected must not make new data due for expiry.
+func (t *transaction) getEventUnixMs() int64 {
+	if t.command.IsClockUnconfirmed && (t.getRevision() >= protocol.Revision2) {
+		return max(t.command.LeaderUnixMs, t.state.ClockUnixMs)
+	}
+	return t.command.LeaderUnixMs
+}
+
 // advanceClock updates the estimate and its window. Shard time already includes elapsedMs.
 func (t *transaction) advanceClock(elapsedMs uint64) {
 	state := t.state

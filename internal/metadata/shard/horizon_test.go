@@ -125,3 +125,14 @@ func TestRepairProceedsWithHorizonInTheFuture(t *testing.T) {
 		r.requireSuccess(replace)
 	}
 }
+
+func TestUnconfirmedClockCannotBackdateVersion(t *testing.T) {
+	r := newReplica(t)
+	r.applyTick(0)
+	expectedUnixMs := r.nowUnixMs
+	put := r.newPut("key")
+	r.isClockUnconfirmed = true
+	r.leaderSkewMs = -testYearMs
+	require.Equal(t, expectedUnixMs, r.requireSuccess(put).Outcome.ModifiedUnixMs)
+	require.Equal(t, expectedUnixMs, r.lookUpRange("key", 0, 0).Object.ModifiedUnixMs)
+}

@@ -152,7 +152,7 @@ func (t *transaction) addDeleteMarker(previous *row.Version) *protocol.Object {
 	if !t.getRetentionPolicy(t.command.BucketId).RetainsVersions() {
 		return nil
 	}
-	marker := &protocol.Object{Version: t.index, ModifiedUnixMs: t.command.LeaderUnixMs, IsDeleteMarker: true}
+	marker := &protocol.Object{Version: t.index, ModifiedUnixMs: t.getEventUnixMs(), IsDeleteMarker: true}
 	t.extendHistory(previous, marker)
 	t.addRetained(&row.Version{Object: marker})
 	return marker
@@ -161,7 +161,7 @@ func (t *transaction) addDeleteMarker(previous *row.Version) *protocol.Object {
 func (t *transaction) addRetained(version *row.Version) {
 	bucketID := t.command.BucketId
 	key := t.command.Key
-	retained := &row.Retained{Version: version, RetiredMs: t.state.ShardTimeMs, RetiredUnixMs: t.command.LeaderUnixMs}
+	retained := &row.Retained{Version: version, RetiredMs: t.state.ShardTimeMs, RetiredUnixMs: t.getEventUnixMs()}
 	sequence := getSequence(version)
 	t.setRow(t.makeRetainedKey(bucketID, key, sequence), retained)
 	if versionID := version.Object.ResolveVersionID(); versionID != sequence {

@@ -60,7 +60,7 @@ func (t *transaction) applyCreateUpload(request *protocol.Upload) *protocol.Erro
 	if err := t.checkIssueTime("upload", request.UploadId, issuedUnixMs); err != nil {
 		return err
 	}
-	request.Key, request.CreatedUnixMs = key, t.command.LeaderUnixMs
+	request.Key, request.CreatedUnixMs = key, t.getEventUnixMs()
 	t.renewUpload(&row.Upload{Upload: request, ContentId: t.index})
 	queue := queueStageTimers
 	if request.IsMultipart {

@@ -1,0 +1,39 @@
+package expiry
+
+import (
+	"context"
+
+	"github.com/curlew-genomics/cpstore/client"
+)
+
+func (p *pass) abortUploads(ctx context.Context, prefix string) error {
+	options := client.ListUploadsOptions{Prefix: prefix}
+	for {
+		if err := p.admitRequests(ctx, pageRequestCount); err != nil {
+			return err
+		}
+		page, err := p.Client.ListUploads(ctx, p.bucket.Name, options)
+		if err != nil {
+			return err
+		}
+		var due []client.UploadInfo
+		for _, upload := range page.Uploads {
+			options.AfterKey = upload.Key
+			options.AfterUploadID = upload.UploadID
+			if p.isDue(upload.Key, upload.CreatedAt, getUploadAgeMs) {
+				due = append(due, upload)
+			}
+		}
+		err = removeEntries(ctx, p, due, p.abortUpload)
+		if (err != nil) || !page.IsTruncated {
+			return err
+		}
+	}
+}
+
+func (p *pass) abortUpload(ctx context.Context, upload client.UploadInfo) error {
+	_, err := p.sendRemoval(ctx, func() error {
+		return p.Client.AbortUpload(ctx, upload.Bucket, upload.Key, upload.UploadID)
+	})
+	return err
+}

@@ -1,0 +1,88 @@
+package expiry
+
+import (
+	"context"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// getMarkerAgeMs returns the age at which a rule removes a delete marker that precedes no version.
+// It is positive for every rule that expireVersions applies.
+func getMarkerAgeMs(rule *protocol.LifecycleRule) uint64 {
+	if rule.RemovesDeleteMarkers {
+		return 1
+	}
+	return max(rule.ObjectAgeMs, rule.NoncurrentAgeMs)
+}
+
+// expireVersions deletes the due noncurrent versions and delete markers under prefix.
+func (p *pass) expireVersions(ctx context.Context, prefix string) error {
+	if !p.bucket.RetentionPolicy.RetainsVersions() {
+		return nil
+	}
+	options := client.ListVersionsOptions{ListOptions: client.ListOptions{Prefix: prefix}}
+	selector := versionSelector{pass: p}
+	for {
+		if err := p.admitRequests(ctx, pageRequestCount); err != nil {
+			return err
+		}
+		page, err := p.Client.ListVersionsPage(ctx, p.bucket.Name, options)
+		if err != nil {
+			return err
+		}
+		err = removeEntries(ctx, p, selector.selectDueEntries(page), p.deleteVersion)
+		if (err != nil) || !page.IsTruncated {
+			return err
+		}
+		for _, entry := range page.Entries {
+			options.StartAfter = entry.Key
+			options.StartAfterSequence = entry.Sequence
+		}
+	}
+}
+
+// versionSelector consumes the pages of one listing. It selects a delete marker only if the
+// key has no older version, since removing the marker could make that version current.
+type versionSelector struct {
+	*pass
+	// trailingMarkers holds up to one page of the due markers that follow the last listed version of one key.
+	trailingMarkers []client.VersionEntry
+}
+
+func (s *versionSelector) selectDueEntries(page client.VersionPage) (due []client.VersionEntry) {
+	for _, entry := range page.Entries {
+		if (len(s.trailingMarkers) > 0) && (s.trailingMarkers[0].Key != entry.Key) {
+			due = append(due, s.trailingMarkers...)
+			s.trailingMarkers = nil
+		}
+		if entry.IsDeleteMarker {
+			if s.isDue(entry.Key, entry.RetiredAt, getMarkerAgeMs) && (len(s.trailingMarkers) < client.MaxPageSize) {
+				s.trailingMarkers = append(s.trailingMarkers, entry)
+			}
+			continue
+		}
+		s.trailingMarkers = nil
+		if !entry.IsLatest && s.isDue(entry.Key, entry.RetiredAt, getNoncurrentAgeMs) {
+			due = append(due, entry)
+		}
+	}
+	if !page.IsTruncated {
+		due = append(due, s.trailingMarkers...)
+	}
+	return due
+}
+
+// deleteVersion spares a version that has become current since the listing, because that changes its Version.
+func (p *pass) deleteVersion(ctx context.Context, entry client.VersionEntry) error {
+	options := client.DeleteVersionOptions{Condition: client.Condition{IfVersion: entry.Version}}
+	if entry.IsDeleteMarker {
+		// An object may have replaced a marker with the null version ID.
+		options.Condition = client.Condition{IfAbsent: true}
+	}
+	_, err := p.sendRemoval(ctx, func() error {
+		_, err := p.Client.DeleteVersion(ctx, entry.Bucket, entry.Key, entry.VersionID, options)
+		return err
+	})
+	return err
+}
