@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"encoding/xml"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -70,6 +71,9 @@ func (c *call) deleteKey(
 			// The shard's leader ignores this unless the caller is an administrator.
 			BypassesRetention: strings.EqualFold(c.request.Header.Get(bypassRetentionHeader), "true"),
 		})
+	}
+	if errors.Is(err, client.ErrNotFound) {
+		return outcome, apierror.PreconditionFailed.Errorf("the delete has a condition, and the version does not exist")
 	}
 	if err != nil {
 		return c.settleWrite(key, options.Identity, err)

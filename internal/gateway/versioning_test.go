@@ -67,6 +67,7 @@ func TestVersionIDSelectsVersionsAndMarkers(t *testing.T) {
 			send("-1").requireStatus(http.StatusBadRequest)
 		}
 		f.send("GET /runs/key?versionId=999999", nil).requireError(http.StatusNotFound, "NoSuchVersion")
+		f.send("DELETE /runs/key?versionId=999999", nil, "If-Match: *").requireStatus(http.StatusPreconditionFailed)
 		f.requireContent("/runs/key?versionId=null", []byte("unversioned"))
 
 		f.deletePath("/runs/key?versionId=" + markerID).requireDeleteMarker(markerID)
