@@ -71,6 +71,12 @@ var mutants = []mutant{
 		},
 	},
 	{
+		name:             "expiry-order",
+		faultKinds:       "duplicate",
+		expectedPromises: []history.Promise{history.Contract},
+		substitutions:    []substitution{{"internal/expiry/objects.go", "if !isAbsent {", "if !isAbsent && false {"}},
+	},
+	{
 		name:             "outcome-record",
 		faultKinds:       "lost-replies",
 		simulatedFlags:   []string{"-duration=1m"},

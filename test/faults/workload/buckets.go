@@ -36,6 +36,8 @@ type bucketSet struct {
 	sequences *bucket
 	// retained belongs to the undo clients.
 	retained *bucket
+	// expiring belongs to the expiry clients.
+	expiring *bucket
 }
 
 func newBucketSet(options Options) bucketSet {
@@ -45,6 +47,7 @@ func newBucketSet(options Options) bucketSet {
 		writeOnce: &bucket{name: prefix + "write-once", isWriteOnce: true},
 		recreated: &bucket{name: prefix + "recreated", deletionRequests: make(chan struct{}, 1)},
 		sequences: &bucket{name: prefix + "sequences"},
+		expiring:  &bucket{name: prefix + "expiring"},
 		retained:  &bucket{name: prefix + "retained", retention: options.Settings.ReadLease.Duration*5/4 + retentionSlack},
 	}
 }
@@ -79,11 +82,16 @@ func (s *session) createBucketIfAbsent(created *bucket) error {
 func (w *Workload) createBuckets() error {
 	caller := w.sessions[0].Load()
 	set := w.buckets
-	for _, created := range []*bucket{set.shared, set.writeOnce, set.recreated, set.sequences, set.retained} {
+	buckets := []*bucket{set.shared, set.writeOnce, set.recreated, set.sequences, set.retained, set.expiring}
+	for _, created := range buckets {
 		err := caller.createBucketIfAbsent(created)
 		if err != nil {
 			return err
 		}
+	}
+	update := client.BucketUpdate{LifecycleRules: &[]client.LifecycleRule{{ObjectAge: expiryAge}}}
+	if err := caller.native.UpdateBucket(caller.ctx, set.expiring.name, update); err != nil {
+		return err
 	}
 	_, err := caller.native.Put(caller.ctx, w.buckets.writeOnce.name, pinnedKey, strings.NewReader(""),
 		client.PutOptions{})

@@ -162,6 +162,7 @@ func (w *Workload) finishGroups(groups []*group, finish func(*rand.Rand, *group)
 func (w *Workload) VerifyObjects() int64 {
 	w.removeBucket(w.buckets.sequences)
 	w.removeRetainedBucket()
+	w.removeExpiringBucket()
 	var objectCount atomic.Int64
 	objectCount.Add(1) // pinnedKey
 	w.finishGroups(w.keys.listGroups(), func(random *rand.Rand, verified *group) error {

@@ -90,6 +90,7 @@ func Start(options Options) (*Workload, error) {
 	random := rand.New(rand.NewPCG(options.Seed, math.MaxUint64))
 	w.startWatchers(random)
 	w.startUndoClients()
+	w.startExpiryClients()
 	for index := range options.WorkerCount {
 		w.goroutines.Go(func() { w.runWorker(rand.New(rand.NewPCG(options.Seed, uint64(index)+1))) })
 	}
