@@ -12,6 +12,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [The ID horizon under wrong clocks](id-horizon.md)
 - [Immutable content](immutable-content.md)
 - [Retained versions and undelete](retained-versions.md)
+- [S3 versioning and expiry](lifecycle-expiry.md)
 - [Deleting a bucket and creating it again](bucket-deletion.md)
 - [Driving ticks and deletes](ticks-and-deletes.md)
 - [Where the collector keeps its unconfirmed fragments](unconfirmed-fragments.md)
