@@ -3,20 +3,15 @@ package gateway
 import (
 	"cmp"
 	"encoding/xml"
-	"errors"
 	"net/http"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
-	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
-
-const bypassRetentionHeader = "X-Amz-Bypass-Governance-Retention"
 
 // deleteConcurrency bounds the deletes that one DeleteObjects call has in flight.
 const deleteConcurrency = 64
@@ -36,11 +31,19 @@ func (c *call) deleteObject() error {
 	if err != nil {
 		return err
 	}
-	outcome, err := c.deleteKey(c.key, c.versionID, client.DeleteOptions{Identity: identity, Condition: condition})
+	header := c.request.Header
+	outcome, err := c.deleteKey(deletion{
+		DeleteOptions: client.DeleteOptions{Identity: identity, Condition: condition},
+		key:           c.key,
+		versionID:     c.versionID,
+		attributes:    attributeCondition{header.Get(ifSizeHeader), header.Get(ifModifiedTimeHeader)},
+	})
 	if err != nil {
 		return err
 	}
-	c.setVersionHeaders(outcome.Version, outcome.WriteID)
+	if outcome.Kind == client.OutcomeCommitted {
+		c.setVersionHeaders(outcome.Version, outcome.WriteID)
+	}
 	if outcome.IsDeleteMarker {
 		c.setHeader(deleteMarkerHeader, "true")
 	}
@@ -51,32 +54,25 @@ func (c *call) deleteObject() error {
 	return nil
 }
 
-// needsDeleteVersion allows for shards before Revision2, which refuse DeleteVersion and hold only null versions.
-func (c *call) needsDeleteVersion(versionID client.VersionID) bool {
-	if versionID == client.NullVersionID {
-		return c.Router.View().Settings().Revision >= protocol.Revision2
-	}
-	return versionID != 0
+// deletion is a DeleteObject request, or one entry of DeleteObjects. It is permanent unless versionID is 0.
+type deletion struct {
+	client.DeleteOptions
+	key        string
+	versionID  client.VersionID
+	attributes attributeCondition
 }
 
-// deleteKey deletes permanently unless versionID is 0.
-func (c *call) deleteKey(
-	key string, versionID client.VersionID, options client.DeleteOptions,
-) (outcome client.Outcome, err error) {
-	if !c.needsDeleteVersion(versionID) {
-		outcome, err = c.Client.Delete(c.ctx, c.bucket, key, options)
-	} else {
-		outcome, err = c.Client.DeleteVersion(c.ctx, c.bucket, key, versionID, client.DeleteVersionOptions{
-			Identity: options.Identity, Condition: options.Condition,
-			// The shard's leader ignores this unless the caller is an administrator.
-			BypassesRetention: strings.EqualFold(c.request.Header.Get(bypassRetentionHeader), "true"),
-		})
-	}
-	if errors.Is(err, client.ErrNotFound) {
-		return outcome, apierror.PreconditionFailed.Errorf("the delete has a condition, and the version does not exist")
+func (c *call) deleteKey(request deletion) (outcome client.Outcome, err error) {
+	switch {
+	case (request.attributes != attributeCondition{}) && !hasFixedContent(request.versionID):
+		err = apierror.NotImplemented.Errorf("a condition on size or modification time needs a numeric version ID")
+	case c.needsDeleteVersion(request.versionID):
+		outcome, err = c.deleteVersion(request)
+	default:
+		outcome, err = c.Client.Delete(c.ctx, c.bucket, request.key, request.DeleteOptions)
 	}
 	if err != nil {
-		return c.settleWrite(key, options.Identity, err)
+		return c.settleWrite(request.key, request.Identity, err)
 	}
 	return outcome, nil
 }
@@ -91,6 +87,7 @@ type deleteTarget struct {
 	Key       string
 	VersionID string `xml:"VersionId"`
 	ETag      *string
+	attributeCondition
 	unsupportedElements
 }
 
@@ -187,5 +184,5 @@ func (c *call) deleteTarget(target deleteTarget, identity client.Identity) (clie
 	if err != nil {
 		return client.Outcome{}, err
 	}
-	return c.deleteKey(target.Key, versionID, options)
+	return c.deleteKey(deletion{options, target.Key, versionID, target.attributeCondition})
 }

@@ -86,6 +86,8 @@ func (c *call) reportError(err error) {
 	if marker, isMarker := errors.AsType[deleteMarkerError](err); isMarker {
 		c.setHeader(deleteMarkerHeader, "true")
 		c.setHeader(versionIDHeader, marker.versionID.String())
+	} else if (apiError.Code == apierror.NoSuchKey) && c.operation.isRead() && !c.isVersioned(c.bucket) {
+		c.setHeader(deleteMarkerHeader, "false")
 	}
 	if apiError.Code == apierror.MethodNotAllowed {
 		c.setHeader("Allow", http.MethodDelete)

@@ -77,7 +77,7 @@ var objectOperations = []operation{
 	{"AbortMultipartUpload", http.MethodDelete, objectResource, "uploadId", false, clustermap.Create, (*call).abortUpload, nil, nil},
 	{"DeleteObjectTagging", http.MethodDelete, objectResource, "tagging", false, clustermap.Write, (*call).deleteObjectTagging, versionParameter, nil},
 	{"DeleteObject", http.MethodDelete, objectResource, "", false, clustermap.Write, (*call).deleteObject,
-		versionParameter, []string{"If-Match", ifVersionHeader, writeIDHeader}},
+		versionParameter, []string{"If-Match", ifVersionHeader, ifSizeHeader, ifModifiedTimeHeader, writeIDHeader}},
 
 	{"CreateMultipartUpload", http.MethodPost, objectResource, "uploads", false, clustermap.Create, (*call).createUpload,
 		nil, slices.Concat(attributeHeaders, []string{"X-Amz-Checksum-Type"})},

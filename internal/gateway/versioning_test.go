@@ -67,7 +67,6 @@ func TestVersionIDSelectsVersionsAndMarkers(t *testing.T) {
 			send("-1").requireStatus(http.StatusBadRequest)
 		}
 		f.send("GET /runs/key?versionId=999999", nil).requireError(http.StatusNotFound, "NoSuchVersion")
-		f.send("DELETE /runs/key?versionId=999999", nil, "If-Match: *").requireStatus(http.StatusPreconditionFailed)
 		f.requireContent("/runs/key?versionId=null", []byte("unversioned"))
 
 		f.deletePath("/runs/key?versionId=" + markerID).requireDeleteMarker(markerID)
@@ -75,6 +74,31 @@ func TestVersionIDSelectsVersionsAndMarkers(t *testing.T) {
 		restored := f.put("/runs/key", nil, "X-Amz-Copy-Source: runs/key?versionId=null")
 		require.Equal(f, "null", restored.header.Get("X-Amz-Copy-Source-Version-Id"))
 		require.Equal(f, restored.getVersionID(), f.requireContent("/runs/key", []byte("unversioned")).getVersionID())
+	})
+}
+
+func TestConditionalDeletionOfVersion(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f.setVersioning("Enabled").requireOK()
+		path := "/runs/key?versionId=" + f.put("/runs/key", []byte("first")).getVersionID()
+		markerPath := "/runs/key?versionId=" + f.deletePath("/runs/key").getVersionID()
+		const timeHeader = "X-Amz-If-Match-Last-Modified-Time: "
+		for _, condition := range []string{
+			"If-Match: other", "X-Amz-If-Match-Size: 0", timeHeader + "Mon, 02 Jan 2006 15:04:05 GMT",
+		} {
+			for _, target := range []string{path, markerPath} {
+				f.send("DELETE "+target, nil, condition).requireStatus(http.StatusPreconditionFailed)
+			}
+		}
+		f.send("DELETE "+path, nil, "X-Amz-If-Match-Size: five").requireStatus(http.StatusBadRequest)
+		f.send("DELETE /runs/key?versionId=null", nil, "If-Match: *").requireStatus(http.StatusPreconditionFailed)
+		modifiedTime := f.requireContent(path, []byte("first")).header.Get("Last-Modified")
+		for range 2 {
+			f.deletePath(path, "X-Amz-If-Match-Size: 5", timeHeader+modifiedTime, "Amz-Sdk-Invocation-Id: 1")
+		}
+		f.send("GET "+path, nil).requireError(http.StatusNotFound, "NoSuchVersion")
+		f.deletePath(path, "If-Match: other")
+		f.send("DELETE "+path, nil, "X-Cpstore-If-Version: 1").requireStatus(http.StatusPreconditionFailed)
 	})
 }
 

@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	bypassRetentionHeader = "X-Amz-Bypass-Governance-Retention"
+	ifSizeHeader          = "X-Amz-If-Match-Size"
+	ifModifiedTimeHeader  = "X-Amz-If-Match-Last-Modified-Time"
+)
+
+// attributeCondition holds the conditions of a delete that a shard cannot evaluate. An empty field is unset.
+type attributeCondition struct{ Size, LastModifiedTime string }
+
+func (a attributeCondition) checkVersion(info client.ObjectInfo) error {
+	size, sizeErr := strconv.ParseInt(a.Size, 10, 64)
+	modifiedAt, timeErr := http.ParseTime(a.LastModifiedTime)
+	hasSize := a.Size != ""
+	hasTime := a.LastModifiedTime != ""
+	switch {
+	case hasSize && (sizeErr != nil):
+		return apierror.InvalidArgument.Errorf("the size condition is %.32q, expected an integer", a.Size)
+	case hasTime && (timeErr != nil):
+		return apierror.InvalidArgument.Errorf("the time condition is %.64q, expected an HTTP date", a.LastModifiedTime)
+	case (hasSize && (size != info.Size)) || (hasTime && (modifiedAt.Unix() != info.ModifiedAt.Unix())):
+		return apierror.PreconditionFailed.Errorf("the version has another size or modification time")
+	}
+	return nil
+}
+
+// needsDeleteVersion allows for shards before Revision2, which refuse DeleteVersion and hold only null versions.
+func (c *call) needsDeleteVersion(versionID client.VersionID) bool {
+	if versionID == client.NullVersionID {
+		return c.Router.View().Settings().Revision >= protocol.Revision2
+	}
+	return versionID != 0
+}
+
+// deleteVersion deletes permanently. No other content can get a numbered version's ID,
+// so deleting an absent one succeeds under any S3 condition.
+func (c *call) deleteVersion(request deletion) (client.Outcome, error) {
+	outcome, err := c.deleteMatchingVersion(request)
+	switch {
+	case !errors.Is(err, client.ErrNotFound):
+		return outcome, err
+	case hasFixedContent(request.versionID) && (request.IfVersion == 0) && !errors.Is(err, client.ErrDeleteMarker):
+		return client.Outcome{}, nil
+	}
+	return outcome, apierror.PreconditionFailed.Errorf("the delete has a condition, and its version ID names no object")
+}
+
+func (c *call) deleteMatchingVersion(request deletion) (client.Outcome, error) {
+	options := client.DeleteVersionOptions{
+		Identity: request.Identity, Condition: request.Condition,
+		// The shard's leader ignores this unless the caller is an administrator.
+		BypassesRetention: strings.EqualFold(c.request.Header.Get(bypassRetentionHeader), "true"),
+	}
+	if request.attributes != (attributeCondition{}) {
+		statOptions := client.StatOptions{VersionID: request.versionID}
+		info, err := c.Client.StatWithOptions(c.ctx, c.bucket, request.key, statOptions)
+		if err == nil {
+			err = request.attributes.checkVersion(info)
+		}
+		if err != nil {
+			return client.Outcome{}, err
+		}
+		if options.IfVersion == 0 {
+			// An undelete changes both the modification time and Version.
+			options.IfVersion = info.Version
+		}
+	}
+	return c.Client.DeleteVersion(c.ctx, c.bucket, request.key, request.versionID, options)
+}
