@@ -30,7 +30,7 @@ type watchQuery struct {
 	response *protocol.WatchObjectsResponse
 	// remainingBytes is the unused part of maxWatchPageBytes.
 	remainingBytes int
-	// isCaughtUp means that the request had to wait for the response, and that no scan was needed.
+	// isCaughtUp means that the request had to wait for the response, and that it has no backlog.
 	isCaughtUp bool
 }
 
@@ -134,7 +134,7 @@ func (q *watchQuery) streamEvents(ctx context.Context) error {
 	return q.waitForEvents(ctx)
 }
 
-// waitForEvents fills the response once it has an event, a redirect or an unfinished scan, or wait_ms has passed.
+// waitForEvents fills the response once it has an event, a redirect or a backlog, or wait_ms has passed.
 func (q *watchQuery) waitForEvents(ctx context.Context) error {
 	deadline := time.Now().Add(min(time.Duration(q.request.WaitMs)*time.Millisecond, maxWaitTime))
 	for hasWaited := false; ; hasWaited = true {
@@ -142,9 +142,9 @@ func (q *watchQuery) waitForEvents(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		isScanning, err := q.readEvents(ctx, subscription.Windows)
-		q.isCaughtUp = hasWaited && !isScanning
-		hasResult := isScanning || (len(q.response.Events) > 0) || (len(q.response.Redirects) > 0)
+		hasBacklog, err := q.readEvents(ctx, subscription.Windows)
+		q.isCaughtUp = hasWaited && !hasBacklog
+		hasResult := hasBacklog || (len(q.response.Events) > 0) || (len(q.response.Redirects) > 0)
 		if (err != nil) || hasResult || !time.Now().Before(deadline) {
 			subscription.Close()
 			return err
@@ -162,9 +162,9 @@ func (q *watchQuery) waitForEvents(ctx context.Context) error {
 	}
 }
 
-// readEvents advances each position toward the end of its window. Unless it adds an event or a redirect, or a scan
-// is unfinished, all positions reach that end.
-func (q *watchQuery) readEvents(ctx context.Context, windows []changelog.Window) (isScanning bool, err error) {
+// readEvents advances each position toward the end of its window. Without a backlog, each one reaches that end or
+// gets a redirect.
+func (q *watchQuery) readEvents(ctx context.Context, windows []changelog.Window) (hasBacklog bool, err error) {
 	q.response.Positions = make([]*protocol.WatchPosition, 0, len(windows))
 	q.remainingBytes = maxWatchPageBytes
 	var scanPositions []*protocol.WatchPosition
@@ -194,7 +194,8 @@ func (q *watchQuery) readEvents(ctx context.Context, windows []changelog.Window)
 		}
 	}
 	if len(scanPositions) == 0 {
-		return false, nil
+		// A full page may have no event, since content_type can omit them all.
+		return q.remainingBytes <= 0, nil
 	}
 	// A finished scan counts too, because it may end below its window.
 	return true, q.scanShards(ctx, scanPositions)

@@ -2,12 +2,14 @@ package metadata_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
@@ -51,4 +53,23 @@ func TestUnreadWatcherEndsItsRequestAndMissesNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWatchOfRunsContinuesAfterPagesOfOmittedEvents(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		options.Settings.ShardCount = 1
+		options.ConfigureServer = func(server *config.Server) { server.CacheSize = 64 << 20 }
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		cursor := f.startWatcher(f.store, client.WatchOptions{RunsOnly: true, SkipExisting: true}).GetCursor()
+		// These files fill more than two pages of the change log, and none is the manifest of a run.
+		f.putVersions(strings.Repeat("d", 1000)+"%d/manifest.json", 300)
+		options := client.PutOptions{SystemMetadata: map[string]string{"Content-Type": "application/json"}}
+		manifest, err := f.putContent("run/manifest.json", []byte("{}"), options)
+		require.NoError(t, err)
+
+		watcher := f.startWatcher(f.store, client.WatchOptions{RunsOnly: true, Cursor: cursor})
+		f.requireReports(watcher, time.Minute, []reportedVersion{{manifest.Key, manifest.Version, manifest.Size}})
+		require.Zero(t, f.sumMetadataMetric(scannedRowsMetric))
+	})
 }
