@@ -88,5 +88,8 @@ An [earlier version](raft-shortcuts.md) gained nothing on loopback. This one nee
 responses counted most recently, and sends a round to the other voters after 1.5 times the last round's latency. So a follower that fails
 delays the rounds in flight by that much, once. A leader with few reads asks everybody, as before.
 
+The first version never left a slow follower once it had selected it, because the hedge delay then followed that follower's latency. In simulation,
+with followers 2 and 12 ms away, an outage of the nearer one for 40 ms left reads at 15 ms for as long as the load lasted. Every 64th round now asks everybody.
+
 It is safe because only the sending of requests changed. A round still takes its reads before its first request, and completes only with the responses of a quorum.
 An omitted request equals a lost one, and a hedge equals the retransmission that rounds already had. The messages are unchanged, so followers of v0.2.0 answer them.

@@ -36,6 +36,8 @@ type networkFaults struct {
 	maxJitter, chunkDelay         time.Duration
 	// refusesConnections makes a crashed node unreachable, not only silent.
 	refusesConnections bool
+	// extraDelays is added to the batches that each node sends.
+	extraDelays map[protocol.NodeID]time.Duration
 	// isBlocked drops the batches for which it returns true.
 	isBlocked func(fromID, toID protocol.NodeID, batch []byte) bool
 }
@@ -79,7 +81,7 @@ func (t testTransport) Send(nodeID protocol.NodeID, batch []byte) {
 	batch = bytes.Clone(batch)
 	for isDuplicated := true; isDuplicated; isDuplicated = t.cluster.random.IntN(100) < faults.duplicatePercent {
 		c.deliveries.Go(func() {
-			time.Sleep(networkDelay + t.cluster.random.DrawDuration(faults.maxJitter+1))
+			time.Sleep(networkDelay + faults.extraDelays[t.fromID] + t.cluster.random.DrawDuration(faults.maxJitter+1))
 			if host := c.getHost(nodeID); host != nil {
 				if err := host.Receive(batch); err != nil {
 					c.t.Errorf("node %d refused a batch: %v", nodeID, err)

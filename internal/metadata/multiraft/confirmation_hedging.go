@@ -11,6 +11,10 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+// One round in fullRoundInterval goes to every voter. The hedge delay follows the latency of the selected peers, so
+// nothing else would replace a slow one.
+const fullRoundInterval = 64
+
 // roundHedging is guarded by readTracker.mutex.
 type roundHedging struct {
 	// unhedgedRounds were sent only to a quorum. The oldest is first.
@@ -34,7 +38,7 @@ func (c *confirmationState) getHedgeDelay() time.Duration {
 func (r *readTracker) sendFirstRequests(started *round) {
 	c := &r.confirmation
 	hedgedNodeIDs := r.hedgeRounds(started.startTime.Add(-c.getHedgeDelay()))
-	if r.pendingCount < busyReadCount {
+	if (r.pendingCount < busyReadCount) || (started.id%fullRoundInterval == 0) {
 		r.sendRound(started, selectAllPeers)
 		return
 	}

@@ -95,3 +95,16 @@ func TestLastRoundIsHedgedWithoutALaterRead(t *testing.T) {
 		require.Less(t, time.Since(startTime), 5*testRoundTrip)
 	})
 }
+
+func TestBusyLeaderReturnsToTheFasterFollower(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3, 3, 1)
+		c.moveLeaders(1)
+		extraDelays := map[protocol.NodeID]time.Duration{3: 5 * testRoundTrip}
+		isFromFasterFollower := func(fromID, _ protocol.NodeID, _ []byte) bool { return fromID == 2 }
+		c.faults.Store(&networkFaults{extraDelays: extraDelays, isBlocked: isFromFasterFollower})
+		time.AfterFunc(20*testRoundTrip, func() { c.faults.Store(&networkFaults{extraDelays: extraDelays}) })
+		latencies := runBusyReads(t, c.getHost(1), 6000)
+		require.Less(t, slices.Max(latencies[5000:]), 2*testRoundTrip)
+	})
+}
