@@ -17,6 +17,7 @@ These options were weighed, not built.
 | **A stateless client in each metadata server** | Chosen. Conditional deletes make repeated and concurrent passes harmless, and the audit log, watches and retention apply unchanged. |
 
 The cost is a listing of the rules' prefixes for each pass: 100 million keys take about 3 hours at the rate limit.
+In one short run on a loaded machine, `cpstore dev` expired 50 runs of 1,000 objects within 16 s of the new rule; the limit allows 15 s.
 
 ## Why no manifest outlives a file
 
