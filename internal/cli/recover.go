@@ -125,6 +125,9 @@ func (a *application) printGroupPlan(group recovery.GroupPlan) error {
 	case recovery.SourceEmpty:
 		source = "nothing: all its objects are LOST"
 	}
+	if group.IsBackupDamaged {
+		source += "; the later copy in the backup is DAMAGED"
+	}
 	return a.printResult(group, "%s: on %s, from %s", group.FormatName(), quoteText(group.Server), source)
 }
 

@@ -97,7 +97,7 @@ func (s *Server) confirmBackupPoint(
 	if groupID != protocol.ControlGroupID {
 		point.ShardTimeMs = s.getShard(groupID).GetStats().ShardTimeMs
 	}
-	point.Index, err = multiraft.ReadAppliedIndex(s.host.DB(), groupID)
+	point.Index, point.Term, err = multiraft.ReadAppliedEntry(s.host.DB(), groupID)
 	if (err == nil) && (point.Index == 0) {
 		return nil, protocol.NewNotLeaderError(groupID, 0)
 	}

@@ -31,8 +31,10 @@ type BackupPoint struct {
 	// At most the shard time at index. 0 for the control group.
 	ShardTimeMs            uint64 `protobuf:"varint,4,opt,name=shard_time_ms,json=shardTimeMs,proto3" json:"shard_time_ms,omitempty"`
 	HasUnconfirmedRecovery bool   `protobuf:"varint,5,opt,name=has_unconfirmed_recovery,json=hasUnconfirmedRecovery,proto3" json:"has_unconfirmed_recovery,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The term of a committed entry at or before index.
+	Term          uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupPoint) Reset() {
@@ -98,6 +100,13 @@ func (x *BackupPoint) GetHasUnconfirmedRecovery() bool {
 		return x.HasUnconfirmedRecovery
 	}
 	return false
+}
+
+func (x *BackupPoint) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // ReadBackupLogRequest asks a group's leader for the committed entries that follow a copy.
@@ -466,13 +475,14 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\acpstore\"\xc1\x01\n" +
+	"\fbackup.proto\x12\acpstore\"\xd5\x01\n" +
 	"\vBackupPoint\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
 	"\x0erecovery_epoch\x18\x02 \x01(\x04R\rrecoveryEpoch\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\"\n" +
 	"\rshard_time_ms\x18\x04 \x01(\x04R\vshardTimeMs\x128\n" +
-	"\x18has_unconfirmed_recovery\x18\x05 \x01(\bR\x16hasUnconfirmedRecovery\"\x99\x01\n" +
+	"\x18has_unconfirmed_recovery\x18\x05 \x01(\bR\x16hasUnconfirmedRecovery\x12\x12\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\"\x99\x01\n" +
 	"\x14ReadBackupLogRequest\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\x01 \x01(\x06R\tgenesisId\x12\x19\n" +

@@ -30,6 +30,7 @@ func (m *BackupPoint) CloneVT() *BackupPoint {
 	r.UnixMs = m.UnixMs
 	r.ShardTimeMs = m.ShardTimeMs
 	r.HasUnconfirmedRecovery = m.HasUnconfirmedRecovery
+	r.Term = m.Term
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -169,6 +170,9 @@ func (this *BackupPoint) EqualVT(that *BackupPoint) bool {
 		return false
 	}
 	if this.HasUnconfirmedRecovery != that.HasUnconfirmedRecovery {
+		return false
+	}
+	if this.Term != that.Term {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -353,6 +357,11 @@ func (m *BackupPoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.HasUnconfirmedRecovery {
 		i--
@@ -717,6 +726,9 @@ func (m *BackupPoint) SizeVT() (n int) {
 	if m.HasUnconfirmedRecovery {
 		n += 2
 	}
+	if m.Term != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -965,6 +977,25 @@ func (m *BackupPoint) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUnconfirmedRecovery = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -70,7 +70,7 @@ func (c *groupCopier) verifyCopy(ctx context.Context) error {
 		return err
 	}
 	defer c.verifierSlots.Release(1)
-	err = reader.verifyGroup(ctx, c.groupID, func(int64) {})
+	err = reader.VerifyGroup(ctx, c.groupID, func(int64) {})
 	if errors.Is(err, ErrCorrupt) {
 		c.markDamaged(group, err)
 		return nil

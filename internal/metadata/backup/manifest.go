@@ -35,6 +35,8 @@ type Manifest struct {
 type Group struct {
 	// Index is the log index of the last entry that the copy reflects. That entry was committed.
 	Index uint64 `json:"index"`
+	// Term is that of a committed entry at or before Index.
+	Term uint64 `json:"term"`
 	// Time is a cluster time. The copy includes every write that was acknowledged before it.
 	Time time.Time `json:"time"`
 	// RecoveryEpoch is the Recovery.epoch of the group that was copied, or 0. Indexes compare only within one.

@@ -35,6 +35,7 @@ func (g *groupCopy) getPoint() *protocol.BackupPoint {
 
 func (g *groupCopy) setPoint(point *protocol.BackupPoint) {
 	g.Index = point.GetIndex()
+	g.Term = point.GetTerm()
 	g.RecoveryEpoch = point.GetRecoveryEpoch()
 	g.Time = time.UnixMilli(point.GetUnixMs()).UTC()
 	g.shardTimeMs = point.GetShardTimeMs()

@@ -17,7 +17,7 @@ const maxReportedErrors = 10
 func (r *Reader) Verify(ctx context.Context, onProgress func(byteCount int64)) error {
 	var failures []error
 	for _, groupID := range r.listGroupIDs() {
-		failures = append(failures, r.verifyGroup(ctx, groupID, onProgress))
+		failures = append(failures, r.VerifyGroup(ctx, groupID, onProgress))
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -30,7 +30,8 @@ func (r *Reader) Verify(ctx context.Context, onProgress func(byteCount int64)) e
 	return err
 }
 
-func (r *Reader) verifyGroup(ctx context.Context, groupID protocol.GroupID, onProgress func(byteCount int64)) error {
+// VerifyGroup is Verify for the files of one group. The error for a damaged one matches ErrCorrupt.
+func (r *Reader) VerifyGroup(ctx context.Context, groupID protocol.GroupID, onProgress func(byteCount int64)) error {
 	files, err := r.openGroup(groupID)
 	if err != nil {
 		return err

@@ -43,14 +43,20 @@ func makeGroupKey(groupID protocol.GroupID, tag byte) []byte {
 
 // ReadAppliedIndex returns the index of the last entry of a group that the state in reader reflects, or 0.
 func ReadAppliedIndex(reader pebble.Reader, groupID protocol.GroupID) (uint64, error) {
+	index, _, err := ReadAppliedEntry(reader, groupID)
+	return index, err
+}
+
+// ReadAppliedEntry is ReadAppliedIndex that also returns the entry's term.
+func ReadAppliedEntry(reader pebble.Reader, groupID protocol.GroupID) (index, term uint64, err error) {
 	encoded, closer, err := reader.Get(makeGroupKey(groupID, keyTagAppliedState))
 	if errors.Is(err, pebble.ErrNotFound) {
-		return 0, nil
+		return 0, 0, nil
 	}
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	defer closer.Close()
 	state, err := decodeAppliedState(encoded)
-	return state.index, err
+	return state.index, state.term, err
 }

@@ -2,11 +2,13 @@ package recovery
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -42,8 +44,11 @@ type GroupPlan struct {
 	LastIndex uint64 `json:"last_index"`
 	// BackupTime is set for SourceBackup. Later writes may be lost.
 	BackupTime time.Time `json:"backup_time,omitzero"`
+	// IsBackupDamaged means that SourceReplica stands in for a later copy in the backup.
+	IsBackupDamaged bool `json:"backup_damaged,omitzero"`
 
-	target *server
+	target      *server
+	hasSurvivor bool
 	// replicaID is 0 unless the map already has this assignment.
 	replicaID uint64
 }
@@ -62,6 +67,26 @@ type planner struct {
 	coordinator *coordinator
 	// groupCounts counts the groups that the plan gives to each server.
 	groupCounts map[*server]int
+}
+
+// buildVerifiedPlan is buildPlan, but prefers no damaged copy to a survivor, which its import may delete.
+func (c *coordinator) buildVerifiedPlan(ctx context.Context, s *survey) (*Plan, error) {
+	plan, err := c.buildPlan(s)
+	if err != nil {
+		return nil, err
+	}
+	for _, group := range plan.Groups {
+		_, isVerified := c.isCopyDamaged[group.GroupID]
+		if isVerified || (group.Source != SourceBackup) || !group.hasSurvivor {
+			continue
+		}
+		err := c.Backup.VerifyGroup(ctx, group.GroupID, func(int64) {})
+		if (err != nil) && !errors.Is(err, backup.ErrCorrupt) {
+			return nil, fmt.Errorf("verify the backup of %s: %w", group.FormatName(), err)
+		}
+		c.isCopyDamaged[group.GroupID] = err != nil
+	}
+	return c.buildPlan(s)
 }
 
 // buildPlan fails if a shard has no copy, unless that is allowed.
@@ -131,10 +156,18 @@ func (p *planner) planGroup(group *protocol.Group) GroupPlan {
 			targets = append(targets, survivor.server)
 		}
 	}
-	if backup := p.coordinator.Backup; (backup != nil) && (backup.Groups[group.Id].Index > plan.LastIndex) {
+	plan.hasSurvivor = len(replicas) > 0
+	plan.IsBackupDamaged = plan.hasSurvivor && p.coordinator.isCopyDamaged[group.Id]
+	var copied backup.Group
+	if (p.coordinator.Backup != nil) && !plan.IsBackupDamaged {
+		copied = p.coordinator.Backup.Groups[group.Id]
+	}
+	// A log that lacks a committed entry of a later term ends with entries that were never committed.
+	hasLaterTerm := plan.hasSurvivor && (copied.Term > replicas[0].LastTerm)
+	if hasLaterTerm || (copied.Index > plan.LastIndex) {
 		plan.Source = SourceBackup
-		plan.LastIndex = backup.Groups[group.Id].Index
-		plan.BackupTime = backup.Groups[group.Id].Time
+		plan.LastIndex = copied.Index
+		plan.BackupTime = copied.Time
 	}
 	if plan.Source != SourceReplica {
 		targets = p.listTargets()

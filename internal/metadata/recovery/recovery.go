@@ -60,10 +60,12 @@ type coordinator struct {
 	installedEpoch uint64
 	importID       uint64
 	reportMutex    sync.Mutex
+	// isCopyDamaged has an element for each group whose copy in the backup has been verified.
+	isCopyDamaged map[protocol.GroupID]bool
 }
 
 func newCoordinator(ctx context.Context, options Options) (*coordinator, error) {
-	c := &coordinator{Options: options, importID: max(rand.Uint64(), 1)}
+	c := &coordinator{Options: options, importID: max(rand.Uint64(), 1), isCopyDamaged: map[protocol.GroupID]bool{}}
 	if c.WallClock == nil {
 		c.WallClock = time.Now
 	}
@@ -88,7 +90,7 @@ func PlanRecovery(ctx context.Context, options Options) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.buildPlan(s)
+	return c.buildVerifiedPlan(ctx, s)
 }
 
 // RecoverGroups recovers every group that lacks a majority among the servers that answer. The entries that neither
@@ -109,7 +111,7 @@ func (c *coordinator) runStep(ctx context.Context) (isDone bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	plan, err := c.buildPlan(s)
+	plan, err := c.buildVerifiedPlan(ctx, s)
 	switch {
 	case (err != nil) || (len(plan.Groups) == 0):
 		return true, err
