@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -85,7 +85,7 @@ func (f *filler) putObjects(ctx context.Context, clientConfig client.Config) err
 	return runConcurrently(ctx, putCount, f.concurrency, func(ctx context.Context, putIndex int) error {
 		index := firstIndex + putIndex*f.generatorCount
 		if index%progressInterval < f.generatorCount {
-			log.Printf("object %d", index)
+			slog.Info("filling", "object_index", index)
 		}
 		key := formatKey(index)
 		for {

@@ -37,7 +37,6 @@ type segmentUsage struct {
 // index maps fragment IDs to entries. Changes collect in memory and reach
 // Pebble only at a checkpoint, so the write path performs no Pebble write.
 type index struct {
-
 	store *Store
 	// database is replaced by a move, with one that has the same rows.
 	database atomic.Pointer[database]
